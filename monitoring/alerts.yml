@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot use {{ $value }} of its disks; its log names them."
 
+      - alert: PairstoreShelfNoSpare
+        expr: min by (job, pair, node) (pairstore_shelf_spare_devices and pairstore_shelf_has_devices == 1) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no spare device to replace a failed disk."
+
       - alert: PairstoreShelfDown
         expr: min by (job, pair, shelf) (pairstore_pool_shelf_up) == 0
         for: 1m
@@ -158,6 +165,72 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.pool }} refuses writes that need additional space."
+
+      - alert: PairstoreManyVolumesDeleted
+        expr: >
+          max by (job, pair, pool) (pairstore_pool_deleted_volumes)
+          - max by (job, pair, pool) (pairstore_pool_deleted_volumes offset 15m) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes of {{ $labels.pool }} were deleted within 15 minutes."
+
+      - alert: PairstoreCommandRefusedByLocks
+        expr: max by (job, node) (increase(pairstore_manager_lock_refusals_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has refused a token a command that could destroy locked data."
+
+      - alert: PairstoreAuthenticationFailures
+        expr: >
+          max by (job, node) (increase(pairstore_manager_authentication_failures_total[15m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} gets many requests with invalid tokens."
+
+      - alert: PairstoreTokenExpiring
+        expr: max by (job) (pairstore_manager_expiring_tokens) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tokens expire within 14 days."
+
+      - alert: PairstoreKeyRotationUnfinished
+        expr: max by (job, pair) (pairstore_pool_key_rotation_pending) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A key rotation of {{ $labels.pair }} is unfinished."
+
+      # These two counters restart at each takeover, and can be above 0 in their first sample.
+      - alert: PairstoreVolumePurgedEarly
+        expr: >
+          max by (job, pair, pool) (pairstore_pool_early_purges_total > 0
+            unless pairstore_pool_early_purges_total == pairstore_pool_early_purges_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} has purged deleted volumes before their retention ended."
+
+      - alert: PairstoreScheduleMissed
+        expr: >
+          max by (job, pair, pool) (pairstore_pool_overdue_schedules > 0
+            or (pairstore_pool_missed_schedule_runs_total > 0
+              unless pairstore_pool_missed_schedule_runs_total
+                == pairstore_pool_missed_schedule_runs_total offset 1h))
+        labels: {severity: warning}
+        annotations:
+          summary: "A snapshot schedule of {{ $labels.pool }} is overdue, or has missed a run."
+
+      - alert: PairstoreReplicationLate
+        expr: max by (job, pair, pool) (pairstore_pool_late_replications) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replications of {{ $labels.pool }} are behind their interval."
+
+      - alert: PairstoreReplicationHasTwoSources
+        expr: max by (job, pair, pool) (pairstore_pool_replications_with_two_sources) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicated volumes of {{ $labels.pool }} can be written at both sites."
 
       - alert: PairstoreLimitYielding
         expr: max by (job, pair, pool) (pairstore_pool_yielding_limits) > 0

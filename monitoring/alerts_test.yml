@@ -255,6 +255,26 @@ tests:
             exp_annotations:
               summary: "shelf0 cannot use 1 of its disks; its log names them."
 
+  - name: a shelf has used its last spare
+    interval: 1m
+    input_series:
+      - series: pairstore_shelf_spare_devices{node="shelf0"}
+        values: 1x20 0x90
+      - series: pairstore_shelf_has_devices{node="shelf0"}
+        values: 1x110
+      - series: pairstore_shelf_spare_devices{node="files"}
+        values: 0x110
+      - series: pairstore_shelf_has_devices{node="files"}
+        values: 0x110
+    alert_rule_test:
+      - {alertname: PairstoreShelfNoSpare, eval_time: 60m, exp_alerts: []}
+      - alertname: PairstoreShelfNoSpare
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shelf0}
+            exp_annotations:
+              summary: "shelf0 has no spare device to replace a failed disk."
+
   - name: one controller loses a shelf
     interval: 1m
     input_series:
@@ -309,6 +329,73 @@ tests:
           - exp_labels: {severity: warning, pool: p}
             exp_annotations:
               summary: "A volume of p exceeds its limit; `pairstore status` names it."
+
+  - name: a replica is late, and is then promoted beside its source
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_late_replications{node="a", pool="p"}
+        values: 0x4 2x20
+      - series: pairstore_pool_replications_with_two_sources{node="a", pool="p"}
+        values: 0x9 1x4 0x10
+    alert_rule_test:
+      - {alertname: PairstoreReplicationLate, eval_time: 5m, exp_alerts: []}
+      - alertname: PairstoreReplicationLate
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "2 replications of p are behind their interval."
+      - {alertname: PairstoreReplicationHasTwoSources, eval_time: 9m, exp_alerts: []}
+      - alertname: PairstoreReplicationHasTwoSources
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "Replicated volumes of p can be written at both sites."
+      - {alertname: PairstoreReplicationHasTwoSources, eval_time: 16m, exp_alerts: []}
+
+  - name: volumes are deleted and purged, and a schedule is late
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_deleted_volumes{node="a", pool="p"}
+        values: 5x19 30x100
+      - series: pairstore_pool_early_purges_total{node="a", pool="p"}
+        values: 0x19 1x100
+      - series: pairstore_pool_overdue_schedules{node="a", pool="p"}
+        values: 0x4 1x4 0x100
+      - series: pairstore_pool_missed_schedule_runs_total{node="b", pool="p"}
+        values: _x20 2x100
+    alert_rule_test:
+      - {alertname: PairstoreManyVolumesDeleted, eval_time: 19m, exp_alerts: []}
+      - alertname: PairstoreManyVolumesDeleted
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "25 volumes of p were deleted within 15 minutes."
+      - {alertname: PairstoreVolumePurgedEarly, eval_time: 19m, exp_alerts: []}
+      - alertname: PairstoreVolumePurgedEarly
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "p has purged deleted volumes before their retention ended."
+      - {alertname: PairstoreVolumePurgedEarly, eval_time: 90m, exp_alerts: []}
+      - {alertname: PairstoreScheduleMissed, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreScheduleMissed
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "A snapshot schedule of p is overdue, or has missed a run."
+      - {alertname: PairstoreScheduleMissed, eval_time: 15m, exp_alerts: []}
+      - alertname: PairstoreScheduleMissed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "A snapshot schedule of p is overdue, or has missed a run."
+      - {alertname: PairstoreScheduleMissed, eval_time: 90m, exp_alerts: []}
 
   - name: data is written without parity
     interval: 1m
@@ -461,3 +548,41 @@ tests:
           - exp_labels: {severity: warning, controller: a}
             exp_annotations:
               summary: "A host has no path to a; see `pairstore host paths`."
+
+  - name: tokens and keys
+    interval: 1m
+    input_series:
+      - {series: 'pairstore_manager_lock_refusals_total{node="m"}', values: 0x9 1x200}
+      - {series: 'pairstore_manager_authentication_failures_total{node="m"}', values: 0+1x29 100x9}
+      - {series: 'pairstore_manager_expiring_tokens{node="m"}', values: 0x9 2x9}
+      - {series: 'pairstore_pool_key_rotation_pending{pair="p", pool="q"}', values: 1x100}
+    alert_rule_test:
+      - {alertname: PairstoreCommandRefusedByLocks, eval_time: 9m, exp_alerts: []}
+      - alertname: PairstoreCommandRefusedByLocks
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, node: m}
+            exp_annotations:
+              summary: "m has refused a token a command that could destroy locked data."
+      - {alertname: PairstoreCommandRefusedByLocks, eval_time: 80m, exp_alerts: []}
+      - {alertname: PairstoreAuthenticationFailures, eval_time: 29m, exp_alerts: []}
+      - alertname: PairstoreAuthenticationFailures
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: m}
+            exp_annotations:
+              summary: "m gets many requests with invalid tokens."
+      - {alertname: PairstoreTokenExpiring, eval_time: 9m, exp_alerts: []}
+      - alertname: PairstoreTokenExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "2 tokens expire within 14 days."
+      - {alertname: PairstoreKeyRotationUnfinished, eval_time: 59m, exp_alerts: []}
+      - alertname: PairstoreKeyRotationUnfinished
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {severity: warning, pair: p}
+            exp_annotations:
+              summary: "A key rotation of p is unfinished."

@@ -19,6 +19,8 @@ none            CHECK_SYNC                     2 2 1 1 1 0 1
 none            CHECK_SYNC                     2 2 2 0 0 0 0
 none            CHECK_SYNC                     2 2 1 1 0 1 0
 none            CHECK_SYNC_CHANGE              3 2 1 0 0 0 0
+none            CHECK_LOCAL_LOGS               2 2 1 0 0 0 1
+none            CHECK_LOCAL_LOGS               2 1 1 1 1 0 0
 none            CHECK_SERVICE                  5 1 1 1 1 1 1
 none            CHECK_SERVICE                  7 1 1 0 0 0 0
 no_lost_write   SKIP_MAILBOX_WRITE_BACK        3 3 1 0 0 0 0
@@ -34,6 +36,8 @@ log_reachable   SKIP_DISK_LOG_WAIT             2 2 1 0 0 0 0
 log_reachable   SKIP_GROUP_RESEND              2 2 2 0 0 0 0
 log_reachable   SKIP_LOG_WRITE_BACK            2 2 1 0 0 0 0
 no_false_gap    SKIP_EARLIER_LOG_PARTS         3 2 1 0 0 0 1
+log_reachable   SKIP_LOCAL_LOG_WAIT            2 2 1 0 0 0 0
+no_false_gap    SKIP_LOCAL_LOG_CATCH_UP        2 2 1 0 1 0 0
 service_returns SKIP_ANSWERS_BEFORE_STALE      5 1 1 1 1 1 1
 no_livelock     SKIP_BACKOFF_DOUBLING          7 1 1 0 0 0 0"
 
@@ -56,6 +60,13 @@ no_late_write   SKIP_FURTHER_EVENT             2 2 3 0 2 1
 no_late_write   SKIP_PROOF_WITH_OLD_QUEUE      2 2 2 0 3 1
 no_late_write   SKIP_NEW_NAMESPACE_ID          2 2 0 2 2 1"
 
+# For voter_change.pml. The bounds are on epochs, records per epoch and shelves with two machines.
+VOTER_CHANGE_RUNS="\
+none            CHECK_SAFETY                   3 2 2
+none            CHECK_SAFETY                   4 1 2
+one_history     SKIP_VOTER_REVOCATION          3 2 1
+one_history     SKIP_REPAIR_MAJORITY           3 2 1"
+
 has_expected_result() {
   if [[ $1 == none ]]; then
     grep -q 'errors: 0' output &&
@@ -72,6 +83,9 @@ verify_model() {
   if (($# == 6)); then
     model=late_writes.pml
     bound_names=(ASSOCIATIONS ATTEMPTS HANDOVERS MOVES QUEUES FAULTS)
+  elif (($# == 3)); then
+    model=voter_change.pml
+    bound_names=(EPOCH VERSIONS MOVED_SHELVES)
   fi
   local bounds=("$@") definitions=("-D$symbol")
   for index in "${!bounds[@]}"; do
@@ -94,16 +108,20 @@ verify_model() {
   rm -r "$directory"
 }
 
-if (($# == 6 || $# == 7)); then
+if (($# == 3 || $# == 6 || $# == 7)); then
   STATE_STORAGE=HC4 HASH_TABLE_BITS=28 verify_model none "${SYMBOL:-CHECK_SAFETY}" "$@"
-elif (($# == 0)) || [[ $* == late-writes ]]; then
-  runs=$LATE_WRITE_RUNS
-  (($# == 1)) || runs=$RUNS$'\n'$runs
+elif (($# == 0)) || [[ $* == late-writes || $* == voter-change ]]; then
+  case $* in
+    late-writes) runs=$LATE_WRITE_RUNS ;;
+    voter-change) runs=$VOTER_CHANGE_RUNS ;;
+    *) runs=$RUNS$'\n'$LATE_WRITE_RUNS$'\n'$VOTER_CHANGE_RUNS ;;
+  esac
   export -f verify_model has_expected_result
   export SPEC_DIRECTORY STATE_STORAGE=NOCOMP HASH_TABLE_BITS=24
   xargs -L 1 -P "${PAIRSTORE_JOBS:-$(nproc)}" bash -ec 'verify_model "$@"' verify_model <<<"$runs"
 else
   echo "usage: $0 [EPOCHS FAULTS WRITES CHECKPOINTS RESYNCS SHELF_LOSSES HANDOVER_EPOCH]" >&2
   echo "       $0 late-writes | ASSOCIATIONS ATTEMPTS HANDOVERS MOVES QUEUES FAULTS" >&2
+  echo "       $0 voter-change | EPOCHS RECORDS MOVED_SHELVES" >&2
   exit 2
 fi

@@ -36,6 +36,10 @@ inline end_epoch() {
   self.from_disk_log = false;
   self.is_logging = false;
   self.is_mirror_required = false;
+#ifdef HAS_LOCAL_LOGS
+  self.are_local_logs_required = false;
+  self.partner_local_lsn = 0;
+#endif
   self.has_stale_read = false;
   self.observed_epoch = 0;
   self.connection = CLOSED;

@@ -1,11 +1,17 @@
 // A model of one pool on two controllers and three shelves. This file says when each step can run.
 // README.md describes the bounds (MAX_*) and the mutations (SKIP_*), which check.sh defines.
 
-#if defined(SKIP_ANSWERS_BEFORE_STALE) || defined(SKIP_BACKOFF_DOUBLING)
+#if defined(SKIP_ANSWERS_BEFORE_STALE) || defined(SKIP_BACKOFF_DOUBLING) || \
+    defined(CHECK_LOCAL_SERVICE)
 #define CHECK_SERVICE
 #endif
 
-#if defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || \
+#if defined(CHECK_LOCAL_LOGS) || defined(CHECK_LOCAL_SERVICE) || defined(SKIP_LOCAL_LOG_WAIT) || \
+    defined(SKIP_LOCAL_LOG_CATCH_UP)
+#define HAS_LOCAL_LOGS
+#endif
+
+#if defined(HAS_LOCAL_LOGS) || defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || \
     defined(SKIP_GROUP_RESEND) || defined(SKIP_LOG_WRITE_BACK) || defined(CHECK_SYNC)
 #define INITIAL_SYNC true
 #else
@@ -15,6 +21,7 @@
 #include "state.pml"
 #include "properties.pml"
 #include "mailbox.pml"
+#include "local_logs.pml"
 #include "replication.pml"
 #include "takeover.pml"
 
@@ -49,8 +56,15 @@ c_code {
 #define is_read_fair true
 #define is_adoption_fair true
 #endif
+#ifdef CHECK_LOCAL_SERVICE
+// A controller that has lost its local log reads its partner's journal, or else fails once and
+// leaves the pool to its partner. The model has only the outcome of the latter.
+#define is_attempt_fair (!has_local_logs(newest_reply) || names_local_log(newest_reply))
+#else
+#define is_attempt_fair true
+#endif
 #define can_start_takeover(is_from_disk_log) \
-  (self.role == STANDBY && can_read_mailbox && is_read_fair && \
+  (self.role == STANDBY && can_read_mailbox && is_read_fair && is_attempt_fair && \
    next_epoch <= MAX_EPOCH && is_takeover_allowed(newest_reply, is_from_disk_log))
 #define can_start_from_disk_log (can_start_takeover(true) && newest_reply.owner != c)
 #define expects_mirror (self.mirror_phase == CATCHING_UP || \
@@ -61,6 +75,9 @@ inline crash_controller() {
   end_epoch();
   self.role = DOWN;
   self.epoch = 0;
+#ifdef HAS_LOCAL_LOGS
+  self.local_lsn = 0;
+#endif
   partner.connection = CLOSED
 }
 
@@ -70,9 +87,20 @@ inline lose_power(first_lost_lsn) {
   last_journal_id++;
   self.journal_id = last_journal_id;
   self.retained_journal_id = NO_JOURNAL;
+#ifndef HAS_LOCAL_LOGS
   has_lost_journal[c] = true;
+#endif
   crash_controller()
 }
+
+#ifdef HAS_LOCAL_LOGS
+inline destroy_journal_device() {
+  erase_records(self.local_log, MAX_LSN);
+  self.local_log_id++;
+  has_lost_journal[c] = true;
+  lose_power(1)
+}
+#endif
 
 inline cut_link() {
   self.connection = CLOSED;
@@ -97,7 +125,7 @@ end:
 
   :: STEP(self.connection == ACCEPTED && self.mirrored_lsn < get_lsn(self.head), mirror_record())
   :: STEP(self.role == SERVING && self.committed != self.head && is_mirror_satisfied &&
-          is_log_satisfied, commit_record())
+          is_log_satisfied && are_local_logs_satisfied, commit_record())
   :: STEP(self.commit_state == AWAITING_LOG && has_logged_inherited_records,
           record_logged_inheritance())
   :: STEP(self.commit_state == AWAITING_RECORD && self.is_record_durable,
@@ -117,6 +145,19 @@ end:
   :: STEP(self.mirror_phase == CATCHING_UP && self.is_mirror_required && may_write_in_sync &&
           self.mirrored_lsn >= get_lsn(self.record.committed), write_in_sync())
   :: STEP(self.mirror_phase == WRITING_IN_SYNC && self.is_record_durable, finish_resync())
+
+#ifdef HAS_LOCAL_LOGS
+  :: STEP(is_writing_local_log && next_local_slot < get_lsn(self.head), write_local_record())
+  :: OPTIONAL_STEP(self.mirror_phase == MIRRORED && self.connection == ACCEPTED &&
+                   !self.are_local_logs_required, self.are_local_logs_required = true)
+  :: STEP(self.mirror_phase == MIRRORED && self.connection == ACCEPTED &&
+          self.are_local_logs_required && !has_local_logs(self.record) && have_local_logs_caught_up,
+          write_local_log_ids())
+  :: STEP(self.mirror_phase == MIRRORED && has_local_logs(self.record) && self.is_record_durable &&
+          self.is_logging, stop_disk_log())
+  :: STEP(self.role == SERVING && can_release_local_logs, release_local_logs())
+  :: FAULT(self.role != DOWN && self.local_log_id < 3, destroy_journal_device())
+#endif
 
   // Hosts. A read that arrives while the controller has every acknowledged record cannot be stale.
   :: OPTIONAL_STEP(self.role == SERVING && write_count < MAX_WRITES, write_count++; append_record())
@@ -163,6 +204,11 @@ end:
   :: STEP(is_admitted && self.has_stale_read && !session.has_confirmed_read,
           session.has_confirmed_read = true)
 
+#ifdef HAS_LOCAL_LOGS
+  :: STEP(self.role == STANDBY && can_read_mailbox && !self.is_indexed &&
+          newest_reply.mirror_state == IN_SYNC && names_local_log(newest_reply) &&
+          !has_current_journal_id(c, newest_reply), restore_journal(newest_reply))
+#endif
   :: STEP(self.role == STANDBY && partner.connection == OFFERED && can_read_mailbox,
           accept_or_refuse_mirror())
   :: STEP(!has_epoch(partner) && can_start_takeover(false), start_takeover(false))
@@ -208,6 +254,18 @@ inline create_pool() {
   controllers[0].is_record_durable = true;
   controllers[0].is_logging = INITIAL_SYNC;
   controllers[0].record.is_log_complete = INITIAL_SYNC;
+#ifdef HAS_LOCAL_LOGS
+  controllers[0].is_logging = false;
+  controllers[0].record.is_log_complete = false;
+  controllers[0].record.first_local_log_id = 1;
+  controllers[0].record.second_local_log_id = 1;
+  controllers[0].are_local_logs_required = true;
+  controllers[0].partner_local_lsn = 1;
+  for (k : 0 .. 1) {
+    controllers[k].local_log_id = 1;
+    controllers[k].local_lsn = 1
+  }
+#endif
   controllers[0].record.epoch = 1;
   controllers[0].record.takeover_epoch = 1;
   controllers[0].record.version = 1;

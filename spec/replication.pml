@@ -2,7 +2,8 @@
 // src/ha/mirror/disk_log_writer.cc.
 
 #define get_log_start(record) get_max(record.disk_log_start, record.checkpoint)
-#define must_complete_log (self.has_sync && !self.record.is_log_complete)
+#define must_complete_log \
+  (self.has_sync && !self.record.is_log_complete && !names_local_log(self.record))
 #define get_logged_lsn(s) shelves[s].sessions[c].logged_lsn
 #define get_pair_lsn(a, b) \
   (get_logged_lsn(a) < get_logged_lsn(b) -> get_logged_lsn(a) : get_logged_lsn(b))
@@ -40,12 +41,16 @@ inline write_log_record() {
   (get_lsn(self.committed) >= get_lsn(self.record.committed) || \
    has_majority(logged_lsn >= get_lsn(self.record.committed)))
 #define may_write_in_sync \
-  (!self.has_sync || (self.commit_state == UNBLOCKED && has_logged_inherited_records))
+  (!self.has_sync || (self.commit_state == UNBLOCKED && has_logged_inherited_records && \
+                      self.record.is_log_complete))
 
 inline record_logged_inheritance() {
   self.commit_state = AWAITING_RECORD;
   clear_fallback();
-  self.record.is_log_complete = self.has_sync;
+  if
+  :: must_complete_log -> self.record.is_log_complete = true; clear_local_logs()
+  :: else
+  fi;
   update_record()
 }
 
@@ -83,6 +88,7 @@ inline free_journal() {
 inline write_stale() {
   self.connection = CLOSED;
   self.mirror_phase = WRITING_STALE;
+  end_local_logs();
   if
   :: !self.is_logging ->
      self.is_logging = true;
@@ -98,6 +104,7 @@ inline write_stale() {
 inline drop_mirror() {
   self.mirror_phase = UNMIRRORED;
   self.is_mirror_required = false;
+  forget_local_logs();
   self.mirrored_lsn = 0
 }
 
@@ -135,11 +142,13 @@ inline accept_or_refuse_mirror() {
         self.is_indexed = true;
         self.tail = partner.tail;
         self.head = partner.tail;
-        self.committed = partner.tail
+        self.committed = partner.tail;
+        start_local_logs()
      :: partner.mirror_phase == MIRRORED && newest_reply.mirror_state == IN_SYNC &&
         self.is_indexed && self.journal_id == partner.record.partner_journal_id &&
         self.head == partner.record.disk_log_start ->
-        partner.connection = ACCEPTED
+        partner.connection = ACCEPTED;
+        start_local_logs()
      :: else -> partner.connection = CLOSED
      fi
   fi

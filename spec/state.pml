@@ -42,6 +42,11 @@ typedef Record {
   Position disk_log_start;
   Position committed;
   Position checkpoint;
+#ifdef HAS_LOCAL_LOGS
+  unsigned first_local_log_id : 2;  // Of controller 0. Both are 0 unless the record relies on them.
+  unsigned second_local_log_id : 2;
+  Position local_log_end;
+#endif
   Position fallback_committed  // 0 if the record has no fallback.
 }
 #define NO_JOURNAL 14
@@ -90,6 +95,13 @@ typedef Controller {
   unsigned journal_id : 4;
   unsigned retained_journal_id : 4;
   bit has_sync;  // The setting journal.sync.
+#ifdef HAS_LOCAL_LOGS
+  Ring local_log;  // It and its ID also survive a power loss.
+  unsigned local_log_id : 2;
+  unsigned local_lsn : 3;          // Durable in local_log, while that is being written.
+  unsigned partner_local_lsn : 3;  // As acknowledged on the mirror connection.
+  bit are_local_logs_required;
+#endif
 
   // These survive the end of an epoch.
   unsigned epoch : 3;  // The highest that this process has seen.
@@ -162,6 +174,11 @@ inline copy_record(destination, source) {
   destination.second_fallback_journal_id = source.second_fallback_journal_id;
   destination.blocks_commits = source.blocks_commits;
   destination.is_log_complete = source.is_log_complete;
+#ifdef HAS_LOCAL_LOGS
+  destination.first_local_log_id = source.first_local_log_id;
+  destination.second_local_log_id = source.second_local_log_id;
+  destination.local_log_end = source.local_log_end;
+#endif
   destination.takeover_epoch = source.takeover_epoch
 }
 

@@ -10,7 +10,7 @@
 #define is_takeover_allowed(record, is_from_disk_log) \
   (record.is_log_complete || \
    (record.mirror_state == IN_SYNC -> has_current_journal_id(c, record) \
-                                   : record.owner == c || is_from_disk_log))
+                                   : record.owner == c || is_from_disk_log || has_local_logs(record)))
 
 // A chain without the committed position belongs to an abandoned epoch, however high that is.
 #define get_rank(p) (is_prefix(self.record.committed, p) << 13 | \
@@ -39,7 +39,8 @@ inline start_takeover(is_from_disk_log) {
   if
   :: partner.role == STANDBY && partner.is_indexed && newest_reply.mirror_state == IN_SYNC &&
      has_current_journal_id(1 - c, newest_reply) &&
-     (partner.committed == partner.head || !newest_reply.is_log_complete) ->
+     (partner.committed == partner.head ||
+      (!newest_reply.is_log_complete && !has_local_logs(newest_reply))) ->
      self.partner_head = partner.head
   :: else
   fi
@@ -107,6 +108,14 @@ inline write_ownership_record() {
      update_fallback();
      self.record.is_log_complete =
        self.has_sync && (self.record.is_log_complete || self.head == self.record.checkpoint);
+     if
+     :: self.record.is_log_complete -> clear_local_logs()
+     :: else
+     fi;
+     if
+     :: self.partner_head != self.head || must_complete_log -> end_local_logs()
+     :: else
+     fi;
      self.record.disk_log_start = self.committed;
      self.record.takeover_epoch = self.epoch;
      if
@@ -146,6 +155,7 @@ inline recover_journal() {
      journal_contains(self.record.checkpoint)
   :: else ->
      self.is_indexed = false;
+     restore_journal(self.record);
      self.committed = 0;
      self.tail = self.record.checkpoint;
      self.head = self.record.checkpoint;
@@ -227,6 +237,9 @@ inline start_serving() {
   if
   :: self.record.mirror_state == IN_SYNC ->
      self.is_mirror_required = true;
+#ifdef HAS_LOCAL_LOGS
+     self.are_local_logs_required = has_local_logs(self.record);
+#endif
      connect_mirror(MIRRORED, self.head)
   :: else
   fi;

@@ -6,12 +6,18 @@
 
 namespace pairstore {
 
-// A change of access rights, or a refused access. No member may hold a secret.
+// Not a valid name of a token or a host.
+inline constexpr const char* kClusterSecretPrincipal = "(cluster secret)";
+
+// A change, a read of a snapshot, or a refused access. No member may hold a secret.
 struct AuditEvent {
   std::string pool_name;
   std::string user_name;  // Empty if the peer has not authenticated.
   std::string action;
   Status result;
+  // Of an operator's request, as its client states them.
+  std::string client_user;
+  std::string command;
 };
 
 class AuditSink {

@@ -23,7 +23,7 @@ using MutableByteSpan = std::span<std::byte>;
 class UninitializedBytes {
  public:
   explicit UninitializedBytes(size_t size)
-      : data_(std::make_unique_for_overwrite<Array>(size)), size_(size) {}
+      : data_(size == 0 ? nullptr : std::make_unique_for_overwrite<Array>(size)), size_(size) {}
 
   [[nodiscard]] MutableByteSpan get_bytes() const { return {data_.get(), size_}; }
 

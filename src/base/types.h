@@ -29,8 +29,11 @@ inline constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 inline constexpr uint64_t kMaxVolumeSize = 1024 * kTiB;
 
 inline constexpr size_t kControllerCount = 2;  // Per pair.
-inline constexpr size_t kShelfCount = 3;       // Per pair.
+// The first shelves of a pair, which keep the mailbox and the disk log.
+inline constexpr size_t kQuorumShelfCount = 3;
 inline constexpr size_t kShelfMajority = 2;
+// Per pair. The shelves after the quorum shelves hold only data disks.
+inline constexpr size_t kMaxShelfCount = 12;
 
 constexpr uint64_t divide_rounding_up(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;

@@ -7,11 +7,12 @@ pairstore_add_library(cli
   pairstore_cli_bench
   pairstore_daemon_nodes
   pairstore_manager
+  pairstore_shelf_formatting
   pairstore_frontend_iscsi
   pairstore_frontend_nvme
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
-pairstore_add_source_directories(cli commands)
+pairstore_add_source_directories(cli apply commands)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                             PAIRSTORE_VERSION="${PAIRSTORE_VERSION}")
 

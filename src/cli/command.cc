@@ -1,9 +1,12 @@
 #include "cli/command.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <cmath>
 
+#include "cli/command_access.h"
 #include "config/units.h"
 #include "runtime/linux/uring_runtime.h"
 
@@ -11,7 +14,7 @@ namespace pairstore {
 
 struct Command::Invocation {
   Action action;
-  std::string config_path;
+  CommandInvocation command;
 };
 
 namespace {
@@ -47,9 +50,24 @@ Result<Duration> parse_positive_duration(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "'{}' is zero; use a positive duration", text);
 }
 
-void add_config_option(CLI::App& app, std::string& config_path) {
-  app.add_option("--config", config_path, "Cluster file (default: $PAIRSTORE_CONFIG)")
+void add_config_options(CLI::App& app, CommandInvocation& invocation) {
+  app.add_option("--config", invocation.config_path, "Cluster file (default: $PAIRSTORE_CONFIG)")
       ->type_name("FILE");
+  app.add_option("--token-file", invocation.token_path,
+                 "File with your token (default: $PAIRSTORE_TOKEN, or else the cluster secret)")
+      ->type_name("FILE");
+}
+
+void describe_command(const CLI::App& app, CommandInvocation& invocation) {
+  invocation.name = app.get_name();
+  for (const CLI::App* parent = app.get_parent(); parent->get_parent() != nullptr;
+       parent = parent->get_parent()) {
+    invocation.name.insert(0, parent->get_name() + " ");
+  }
+  for (const char* name : {"--accept-data-loss", "--from-disk-log"}) {
+    const CLI::Option* option = app.get_option_no_throw(name);
+    if (option != nullptr && option->count() > 0) invocation.accepts_data_loss = true;
+  }
 }
 
 int report_usage_error(const CLI::App& root, const CLI::ParseError& error) {
@@ -108,6 +126,11 @@ Status run_action(const Command::Action& action) {
 
 Option& Option::set_required() {
   option_->required()->default_str("");
+  return *this;
+}
+
+Option& Option::allow_many_values() {
+  option_->expected(1, -1)->allow_extra_args();
   return *this;
 }
 
@@ -212,16 +235,24 @@ void Command::set_action(Action action) {
 }
 
 void Command::set_cluster_action(ClusterAction action, AuthorityCertificate authority) {
-  add_config_option(*app_, invocation_->config_path);
-  app_->callback([invocation = invocation_, action = std::move(action), authority] {
-    if (invocation->config_path.empty()) {
+  add_config_options(*app_, invocation_->command);
+  app_->callback([app = app_, invocation = invocation_, action = std::move(action), authority] {
+    if (invocation->command.config_path.empty()) {
       throw CLI::ValidationError("no cluster file; pass --config FILE or set PAIRSTORE_CONFIG");
     }
-    invocation->action = [invocation, action, authority]() -> Status {
-      const Result<ClusterConfig> config = load_cluster_config(invocation->config_path, authority);
+    describe_command(*app, invocation->command);
+    invocation->command.authority = authority;
+    invocation->action = [invocation, action]() -> Status {
+      const Result<ClusterConfig> config = load_command_config(invocation->command);
       return config ? action(*config) : forward_error(config);
     };
   });
+}
+
+void Command::set_api_action(ClusterAction action) {
+  set_cluster_action(std::move(action));
+  app_->preparse_callback(
+      [invocation = invocation_](size_t) { invocation->command.uses_api = true; });
 }
 
 void Command::set_cluster_task(ClusterTask start_task) {
@@ -239,8 +270,10 @@ int run_command_line(std::span<const AddCommandFunction> commands, int argc,
   app.set_version_flag("--version", "pairstore " PAIRSTORE_VERSION);
   app.get_formatter()->column_width(36);
   Command::Invocation invocation;
-  if (const char* path = std::getenv("PAIRSTORE_CONFIG")) invocation.config_path = path;
-  add_config_option(app, invocation.config_path);
+  if (const char* path = std::getenv("PAIRSTORE_CONFIG")) invocation.command.config_path = path;
+  invocation.command.command_line =
+      fmt::format("{}", fmt::join(argv + std::min(argc, 1), argv + argc, " "));
+  add_config_options(app, invocation.command);
   Command root(app, invocation);
   for (const AddCommandFunction add_command : commands) add_command(root);
   std::vector<std::string> words;

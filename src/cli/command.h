@@ -31,6 +31,7 @@ class Option {
   explicit Option(CLI::Option& option) : option_(&option) {}
 
   Option& set_required();
+  Option& allow_many_values();
   Option& set_range(double minimum, double maximum);
   Option& set_choices(const std::vector<std::string>& choices);
   // Whether the command line contains this option. For use in an action.
@@ -75,9 +76,11 @@ class Command {
   void require_exactly_one(const std::string& group_name, std::initializer_list<Option> options);
 
   void set_action(Action action);
-  // Also adds --config and PAIRSTORE_CONFIG, and loads that file before it calls action.
+  // Also adds --config and --token-file, and loads the cluster file before it calls action.
   void set_cluster_action(ClusterAction action,
                           AuthorityCertificate authority = AuthorityCertificate::kRequired);
+  // The same for a command that only sends requests to the API. See cli/command_access.h.
+  void set_api_action(ClusterAction action);
   // Adds and loads --config as set_cluster_action() does, then runs start_task on a new event loop.
   void set_cluster_task(ClusterTask start_task);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -48,10 +49,17 @@ struct ShelfConfig {
   Address address;
   std::string directory;  // Holds the "*.disk" files.
   std::optional<Address> metrics_address;
+  // Glob patterns of the block devices that can be data disks. Without any, data disks are files.
+  std::vector<std::string> device_patterns;
+  bool has_data_disks = true;  // False for a quorum shelf with only the mailbox and the log.
+
+  [[nodiscard]] bool has_devices() const { return !device_patterns.empty(); }
 };
 
+// The narrowest stripes that keep a parity column with a shelf down span this many shelves.
+inline constexpr size_t kMinDataShelfCount = 3;
 inline constexpr size_t kMaxDataDisksPerShelf = 8;
-// A segment has as many parity columns as it has columns on one shelf: 2+1, 4+2 or 6+3.
+// A segment has as many parity columns as it has columns on one shelf, such as 4+2 or 14+2.
 inline constexpr size_t kMaxColumnsPerShelf = 3;
 
 struct PoolConfig {
@@ -68,13 +76,18 @@ inline constexpr uint64_t kMinJournalRegionSize = 2 * kMiB;
 struct PairConfig {
   std::string name;
   std::array<ControllerConfig, kControllerCount> controllers;
-  std::array<ShelfConfig, kShelfCount> shelves;
+  // The quorum shelves, and then the data shelves.
+  std::vector<ShelfConfig> shelves = std::vector<ShelfConfig>(kQuorumShelfCount);
   std::vector<PoolConfig> pools;
   uint64_t journal_size_bytes = 0;  // Of each controller's journal file.
 
-  // Each pool has one region in both journal files, and a log disk of this size in each shelf.
+  // Each pool has one region in both journal files, and a log disk of this size in each quorum
+  // shelf.
   [[nodiscard]] uint64_t get_journal_region_size() const {
     return align_down(journal_size_bytes / pools.size(), kBlockSize);
+  }
+  [[nodiscard]] bool has_devices() const {
+    return std::ranges::any_of(shelves, &ShelfConfig::has_devices);
   }
 };
 
@@ -103,11 +116,21 @@ struct IscsiSecrets {
   std::string target;
 };
 
+// The operator on whose behalf a process sends requests. See proto::Caller.
+struct Caller {
+  std::string token_name;
+  std::string user;
+  std::string command;
+};
+
 struct ClusterConfig {
   std::string secret;    // Contents of the secret file.
   std::string key_file;  // Path of the file whose contents wrap the pools' encryption keys.
   // Not the administrator if this is a host file. secret is then the host's handshake key.
   Principal principal;
+  // An operator's token. If it is not empty, secret is, and every request goes to a manager.
+  std::string token;
+  Caller caller;
   std::string certificate_directory;
   std::string authority_pem;  // The certificates that sign those of the nodes.
   Settings settings;
@@ -129,6 +152,7 @@ struct PoolLocator {
   [[nodiscard]] const Settings& get_settings() const { return cluster->settings; }
   [[nodiscard]] const PairConfig& get_pair() const { return cluster->pairs[pair_index]; }
   [[nodiscard]] const PoolConfig& get_pool() const { return get_pair().pools[pool_index]; }
+  [[nodiscard]] size_t get_shelf_count() const { return get_pair().shelves.size(); }
 };
 
 }  // namespace pairstore

@@ -20,6 +20,11 @@ enum class AuthorityCertificate : uint8_t { kRequired, kOptional };
 // result is absolute.
 Result<ClusterConfig> load_cluster_config(
     const std::string& path, AuthorityCertificate authority = AuthorityCertificate::kRequired);
+// Reads a host file as load_cluster_config() does, or a cluster file without its secret file.
+Result<ClusterConfig> load_cluster_config_with_token(const std::string& path,
+                                                     const std::string& token);
+// Reads a file that only its owner can access, in any encoding that a secret file can have.
+Result<std::string> load_token_file(const std::string& path);
 // Returns config with the credential that its host file has now. Returns it unchanged if that file
 // cannot be read, or is not the same host's.
 ClusterConfig reload_host_credential(ClusterConfig config);
@@ -31,10 +36,10 @@ Status check_administrator(const ClusterConfig& config);
 // Reads the key file, which only controllers need. If encryption is disabled, only pools that were
 // created earlier need it, so an unusable file gives an empty result.
 Result<std::string> load_master_key(const ClusterConfig& config);
-
-// The rest of a line that starts with this is read as any other line. Earlier releases, which
-// refuse an unknown key, see a comment.
-inline constexpr const char* kVersionedLinePrefix = "#@since-0.2 ";
+// Returns the path of the file that holds the new key during a rotation.
+std::string get_new_key_path(const ClusterConfig& config);
+// Returns the contents of that file, if it exists, and then those of the key file.
+Result<std::vector<std::string>> load_master_keys(const ClusterConfig& config);
 
 // Returns the text of a cluster file to be stored in base_directory, which is absolute, beside a
 // secret file named kDefaultSecretFileName. Paths inside base_directory are written as relative.

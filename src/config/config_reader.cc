@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/secret_text.h"
 #include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/table_reader.h"
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinSecretLength = 16;
 constexpr uint64_t kMaxFileSize = 16 * kMiB;
+// Releases below feature level 5 wrote a loopback iscsi_address behind this prefix.
+constexpr const char* kVersionedLinePrefix = "#@since-0.2 ";
 
 Result<std::string> read_text_file(const fs::path& path) {
   std::error_code error;
@@ -45,6 +48,7 @@ Status check_private_mode(std::string_view key, const fs::path& path) {
   return {};
 }
 
+// Returns the contents of the file as they are.
 Result<std::string> read_secret(std::string_view key, const fs::path& path) {
   Result<std::string> secret = read_text_file(path);
   if (!secret) {
@@ -54,8 +58,7 @@ Result<std::string> read_secret(std::string_view key, const fs::path& path) {
                       key, path.string(), secret.error().message);
   }
   if (const Status status = check_private_mode(key, path); !status) return forward_error(status);
-  absl::StripAsciiWhitespace(&*secret);
-  if (secret->size() < kMinSecretLength) {
+  if (decode_secret_text(*secret).size() < kMinSecretLength) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} {} holds fewer than {} characters; generate a secret with "
                       "`openssl rand -hex 32`",
@@ -82,6 +85,12 @@ void read_node(TableReader& table, const fs::path& base_directory, NodeConfig& n
   if constexpr (requires { node.metrics_address; }) {
     table.read_value("metrics_address", parse_address, node.metrics_address);
   }
+  if constexpr (requires { node.device_patterns; }) {
+    for (const std::string& pattern : table.read_strings("devices")) {
+      node.device_patterns.push_back(base_directory / pattern);
+    }
+    table.read_boolean("has_data_disks", node.has_data_disks);
+  }
   if constexpr (requires { node.link_address; }) {
     table.read_value("watchdog_metrics_address", parse_address, node.watchdog_metrics_address);
     table.read_value("link_address", parse_address, node.link_address);
@@ -92,19 +101,27 @@ void read_node(TableReader& table, const fs::path& base_directory, NodeConfig& n
   table.check_keys({"name", "address"});
 }
 
-template <typename NodeConfig, size_t kCount>
-void read_nodes(TableReader& pair_table, std::string_view key, const fs::path& base_directory,
-                std::array<NodeConfig, kCount>& nodes) {
+// Returns min_count empty nodes after an error.
+template <typename NodeConfig>
+std::vector<NodeConfig> read_nodes(TableReader& pair_table, std::string_view key,
+                                   const fs::path& base_directory, size_t min_count,
+                                   size_t max_count) {
+  std::vector<NodeConfig> nodes(min_count);
   std::vector<TableReader> tables = pair_table.read_tables(key);
-  if (tables.empty()) return;  // check_keys() reports the misspelled or missing key.
-  if (tables.size() != kCount) {
-    pair_table.report_error(key, fmt::format("a pair needs exactly {} [[pairs.{}]] tables, not {}",
-                                             kCount, key, tables.size()));
-    return;
+  if (tables.empty()) return nodes;  // check_keys() reports the misspelled or missing key.
+  if (tables.size() < min_count || tables.size() > max_count) {
+    const std::string expected_count = min_count == max_count
+                                           ? fmt::format("exactly {}", min_count)
+                                           : fmt::format("{} to {}", min_count, max_count);
+    pair_table.report_error(key, fmt::format("a pair needs {} [[pairs.{}]] tables, not {}",
+                                             expected_count, key, tables.size()));
+    return nodes;
   }
-  for (size_t index = 0; index < kCount; ++index) {
+  nodes.resize(tables.size());
+  for (size_t index = 0; index < tables.size(); ++index) {
     read_node(tables[index], base_directory, nodes[index]);
   }
+  return nodes;
 }
 
 PoolConfig read_pool(TableReader& table, const PairConfig& pair) {
@@ -114,8 +131,8 @@ PoolConfig read_pool(TableReader& table, const PairConfig& pair) {
   table.read_string("home_owner", home_owner);
   table.read_value("capacity", parse_size, pool.capacity_bytes);
   table.read_value("data_disks_per_shelf", parse_count, pool.data_disks_per_shelf);
-  pool.data_disk_size_bytes =
-      get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+  pool.data_disk_size_bytes = get_default_data_disk_size(
+      pool.capacity_bytes, pool.data_disks_per_shelf, pair.shelves.size());
   table.read_value("data_disk_size", parse_size, pool.data_disk_size_bytes);
   table.check_keys({"name", "home_owner", "capacity"});
 
@@ -132,8 +149,11 @@ PairConfig read_pair(TableReader& table, const fs::path& base_directory) {
   PairConfig pair;
   table.read_string("name", pair.name);
   table.read_value("journal_size", parse_size, pair.journal_size_bytes);
-  read_nodes(table, "controllers", base_directory, pair.controllers);
-  read_nodes(table, "shelves", base_directory, pair.shelves);
+  std::ranges::move(read_nodes<ControllerConfig>(table, "controllers", base_directory,
+                                                 kControllerCount, kControllerCount),
+                    pair.controllers.begin());
+  pair.shelves =
+      read_nodes<ShelfConfig>(table, "shelves", base_directory, kQuorumShelfCount, kMaxShelfCount);
   std::vector<TableReader> pool_tables = table.read_tables("pools");
   table.check_keys({"name", "journal_size", "controllers", "shelves", "pools"});
   for (TableReader& pool_table : pool_tables) pair.pools.push_back(read_pool(pool_table, pair));
@@ -164,19 +184,7 @@ void read_host(TableReader& table, ClusterConfig& config) {
   table.check_keys({"name", "credential_id", "secret"});
 }
 
-Result<toml::table> parse_toml_file(const fs::path& path) {
-  const Result<std::string> text = read_text_file(path);
-  if (!text) return make_error(text.error().code, "{}; check the path", text.error().message);
-  try {
-    return toml::parse(
-        absl::StrReplaceAll(*text, {{std::string("\n") + kVersionedLinePrefix, "\n"}}));
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "line {}: invalid TOML: {}",
-                      error.source().begin.line, error.description());
-  }
-}
-
-Result<ClusterConfig> read_cluster(const fs::path& path) {
+Result<ClusterConfig> read_cluster(const fs::path& path, const std::string& token) {
   const Result<toml::table> document = parse_toml_file(path);
   if (!document) return forward_error(document);
   const fs::path base_directory = fs::absolute(path).parent_path();
@@ -216,18 +224,64 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   if (status && is_host_file) status = check_private_mode("host file", path);
   if (!status) return forward_error(status);
   if (is_host_file) return config;
+  config.token = token;
+  if (!token.empty()) return config;
 
   Result<std::string> secret = read_secret("secret_file", base_directory / secret_file);
+  if (!secret && secret.error().code == ErrorCode::kIoError) {
+    secret.error().message += "; an operator needs only PAIRSTORE_TOKEN or --token-file";
+  }
   if (!secret) return forward_error(secret);
-  config.secret = std::move(*secret);
+  config.secret = decode_secret_text(*secret);
   return config;
+}
+
+Result<ClusterConfig> read_cluster_and_authority(const std::string& path, const std::string& token,
+                                                 AuthorityCertificate authority) {
+  Result<ClusterConfig> config = read_cluster(path, token);
+  if (config && authority == AuthorityCertificate::kRequired && config->authority_pem.empty() &&
+      is_tls_required(*config)) {
+    if (const Status status = load_authority(*config); !status) config = forward_error(status);
+  }
+  if (config) return config;
+  return make_error(config.error().code, "cluster file {}: {}", path, config.error().message);
 }
 
 }  // namespace
 
+Result<toml::table> parse_toml_file(const std::string& path) {
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return make_error(text.error().code, "{}; check the path", text.error().message);
+  try {
+    return toml::parse(
+        absl::StrReplaceAll(*text, {{std::string("\n") + kVersionedLinePrefix, "\n"}}));
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "line {}: invalid TOML: {}",
+                      error.source().begin.line, error.description());
+  }
+}
+
 Result<std::string> load_master_key(const ClusterConfig& config) {
   Result<std::string> key = read_secret("key_file", config.key_file);
+  if (key) absl::StripAsciiWhitespace(&*key);  // unwrap_pool_key() needs the encoding.
   return config.settings.encryption.enabled ? key : key.value_or("");
+}
+
+std::string get_new_key_path(const ClusterConfig& config) { return config.key_file + ".new"; }
+
+Result<std::vector<std::string>> load_master_keys(const ClusterConfig& config) {
+  // In this order, a concurrent rename of the new file cannot hide its key.
+  std::vector<std::string> keys;
+  const std::string new_path = get_new_key_path(config);
+  if (std::error_code error; fs::exists(new_path, error)) {
+    const Result<std::string> new_key = read_secret("the new key file", new_path);
+    if (!new_key) return forward_error(new_key);
+    keys.emplace_back(absl::StripAsciiWhitespace(*new_key));
+  }
+  const Result<std::string> key = load_master_key(config);
+  if (!key) return forward_error(key);
+  keys.push_back(*key);
+  return keys;
 }
 
 Status load_authority(ClusterConfig& config) {
@@ -248,13 +302,24 @@ Status check_administrator(const ClusterConfig& config) {
 }
 
 Result<ClusterConfig> load_cluster_config(const std::string& path, AuthorityCertificate authority) {
-  Result<ClusterConfig> config = read_cluster(path);
-  if (config && authority == AuthorityCertificate::kRequired && config->authority_pem.empty() &&
-      is_tls_required(*config)) {
-    if (const Status status = load_authority(*config); !status) config = forward_error(status);
+  return read_cluster_and_authority(path, /*token=*/"", authority);
+}
+
+Result<ClusterConfig> load_cluster_config_with_token(const std::string& path,
+                                                     const std::string& token) {
+  return read_cluster_and_authority(path, token, AuthorityCertificate::kRequired);
+}
+
+Result<std::string> load_token_file(const std::string& path) {
+  const Result<std::string> text = read_text_file(path);
+  if (!text) {
+    return make_error(text.error().code, "cannot read the token file {}: {}", path,
+                      text.error().message);
   }
-  if (config) return config;
-  return make_error(config.error().code, "cluster file {}: {}", path, config.error().message);
+  if (const Status status = check_private_mode("token file", path); !status) {
+    return forward_error(status);
+  }
+  return decode_secret_text(*text);
 }
 
 ClusterConfig reload_host_credential(ClusterConfig config) {

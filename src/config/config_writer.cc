@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/tls_config.h"
+#include "config/topology.h"
 #include "config/units.h"
 
 namespace pairstore {
@@ -59,7 +60,10 @@ std::vector<FormattedSetting> format_host_settings(Settings settings) {
 std::vector<FormattedSetting> format_cluster_settings(const Settings& settings) {
   constexpr auto kNewKeys = std::to_array<std::string_view>(
       {"detection.peer_timeout", "watchdog.hang_timeout", "threads.mode",
-       "upgrade.allow_duplicate_writes", "watchdog.portal_takeover_port"});
+       "upgrade.allow_duplicate_writes", "detection.compare_speed", "journal.log",
+       "journal.forward", "watchdog.portal_takeover_port", "protection.deleted_volume_retention",
+       "protection.max_lock", "rebuild.bytes_per_second", "rebuild.spare_delay",
+       "scrub.bytes_per_second"});
   const std::vector<FormattedSetting> defaults = format_settings({});
   std::vector<FormattedSetting> formatted = format_settings(settings);
   std::erase_if(formatted, [&](const FormattedSetting& setting) {
@@ -97,14 +101,18 @@ void write_pair(std::ostream& output, const PairConfig& pair, const std::string&
       write_string(output, "nvme_address", controller.nvme_address.to_string());
     }
     if (controller.has_iscsi_target()) {
-      // `dev up` adds a loopback address unasked, which must not lock out earlier gateways.
-      if (is_loopback_host(controller.iscsi_address.host)) output << kVersionedLinePrefix;
       write_string(output, "iscsi_address", controller.iscsi_address.to_string());
     }
   }
   for (const ShelfConfig& shelf : pair.shelves) {
     output << "\n[[pairs.shelves]]\n";
     write_node(output, shelf, base_directory);
+    if (shelf.has_devices()) {
+      toml::array patterns;
+      for (const std::string& pattern : shelf.device_patterns) patterns.push_back(pattern);
+      output << "devices = " << toml::toml_formatter(patterns, toml::format_flags::none) << '\n';
+    }
+    if (!shelf.has_data_disks) output << "has_data_disks = false\n";
   }
   for (const PoolConfig& pool : pair.pools) {
     output << "\n[[pairs.pools]]\n";
@@ -158,6 +166,19 @@ std::string format_host_config(const ClusterConfig& config,
   if (!initiator_secrets.contains("iscsi_secret")) {
     for (PairConfig& pair : topology.pairs) {
       for (ControllerConfig& controller : pair.controllers) controller.iscsi_address = {};
+    }
+  }
+  // Hosts use no shelf, and gateways of earlier releases refuse more than three.
+  for (PairConfig& pair : topology.pairs) {
+    pair.shelves.resize(kQuorumShelfCount);
+    for (ShelfConfig& shelf : pair.shelves) {
+      shelf.device_patterns.clear();
+      shelf.has_data_disks = true;
+    }
+    for (PoolConfig& pool : pair.pools) {
+      pool.data_disk_size_bytes =
+          std::max(pool.data_disk_size_bytes,
+                   get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf));
     }
   }
   write_tables(output, topology, std::filesystem::path(config.path).parent_path());

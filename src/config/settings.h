@@ -4,6 +4,7 @@
 
 namespace pairstore {
 
+enum class LogLocation : uint8_t { kAuto, kShelves, kControllers };
 enum class StaleMirrorPolicy : uint8_t { kOffline, kRecover };
 enum class ThreadMode : uint8_t { kAuto, kAlways, kNever };
 enum class TlsMode : uint8_t { kAuto, kAlways, kNever };
@@ -15,6 +16,9 @@ inline constexpr Duration kMinAdaptivePeerTimeout = std::chrono::milliseconds(22
 inline constexpr Duration kMaxAdaptiveTimeout = std::chrono::milliseconds(2800);
 // What "auto" stands for where a timeout must not adapt.
 inline constexpr Duration kDefaultPeerTimeout = std::chrono::seconds(1);
+
+// As the rate of a rebuild or scrub: follow the idle capacity. See IdleRateController.
+inline constexpr uint64_t kAdaptiveRate = 0;
 
 // The tunable values of a cluster. The member takeover.on_stale_mirror has the key
 // "takeover.on_stale_mirror". Timeouts decide when to act; no answer to a host depends on them.
@@ -30,6 +34,9 @@ struct Settings {
     Duration shelf_timeout = std::chrono::seconds(2);
     // Silence after which a host and a controller count as cut off from each other.
     Duration host_timeout = std::chrono::seconds(2);
+    // Whether controllers whose commits are late probe their CPUs and networks, so that a much
+    // faster one takes all pools and stops waiting for its mirror.
+    bool compare_speed = true;
   } detection;
 
   struct Watchdog {
@@ -52,6 +59,19 @@ struct Settings {
     // the power loss of both controllers. Turn it off only if the journal is in non-volatile
     // memory.
     bool sync = true;
+    // Where sync logs while the mirror is in sync. kControllers saves a quarter of a controller's
+    // traffic and half of the shelves' writes, and tolerates fewer double failures. kAuto keeps
+    // the location with which a pool was created: kControllers, unless that was done with kShelves
+    // or by an earlier release. It never replaces shelves that have devices with a file on tmpfs.
+    LogLocation log = LogLocation::kAuto;
+    // Whether one shelf sends large groups of the disk log to the second, so that the controller
+    // sends them once.
+    bool forward = true;
+
+    [[nodiscard]] bool uses_local_logs(bool is_pool_default) const {
+      return sync &&
+             (log == LogLocation::kAuto ? is_pool_default : log == LogLocation::kControllers);
+    }
   } journal;
 
   struct Shelf {
@@ -84,12 +104,14 @@ struct Settings {
 
   struct Rebuild {
     // Limit on the data per second and pool whose redundancy is restored in place.
-    uint64_t bytes_per_second = 400 * kMiB;
+    uint64_t bytes_per_second = kAdaptiveRate;
+    // How long a data disk must have failed before a spare device replaces it.
+    Duration spare_delay = std::chrono::seconds(60);
   } rebuild;
 
   struct Scrub {
     // Limit on the data per second and pool that is verified against its checksums and parity.
-    uint64_t bytes_per_second = 32 * kMiB;
+    uint64_t bytes_per_second = kAdaptiveRate;
     // Time from the end of a scrub, or from a takeover, to the start of the next scrub.
     Duration interval = std::chrono::hours(1);
   } scrub;
@@ -105,7 +127,7 @@ struct Settings {
   } tls;
 
   struct Threads {
-    // kAuto sizes the I/O and reader threads from the cores, and uses I/O threads only under load.
+    // kAuto sizes the optional threads from the cores, and uses the front ends only under load.
     // kAlways costs latency and serves tests. kNever saves CPU time where one loop per pool
     // suffices. journal/0590 has the figures.
     ThreadMode mode = ThreadMode::kAuto;
@@ -129,6 +151,13 @@ struct Settings {
     // Sessions per pool. At the limit, a new session replaces the longest-silent one.
     uint64_t max_count = 8192;
   } session;
+
+  struct Protection {
+    // How long a deleted volume can be undeleted. 0 purges it at once.
+    Duration deleted_volume_retention = std::chrono::days(1);
+    // The longest time for which one command can lock a snapshot.
+    Duration max_lock = std::chrono::days(90);
+  } protection;
 
   // Applies once, when a pool of release 0.1.0 is first opened.
   struct Upgrade {

@@ -91,11 +91,15 @@ Setting bind_optional_port(std::string_view key, uint16_t& member) {
 
 Setting bind_rate(std::string_view key, uint64_t& bytes_per_second) {
   const auto parse_value = [](std::string_view text) -> Result<uint64_t> {
+    if (absl::AsciiStrToLower(std::string(text)) == "auto") return kAdaptiveRate;
     auto size_bytes = parse_size(text);
     if (!size_bytes || *size_bytes >= kMiB) return size_bytes;
-    return make_error(ErrorCode::kInvalidArgument, "'{}' is too low; use at least 1M", text);
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is too low; use at least 1M, or auto",
+                      text);
   };
-  return bind_value(key, bytes_per_second, parse_value, add_quotes(format_size(bytes_per_second)));
+  return bind_value(
+      key, bytes_per_second, parse_value,
+      add_quotes(bytes_per_second == kAdaptiveRate ? "auto" : format_size(bytes_per_second)));
 }
 
 Setting bind_boolean(std::string_view key, bool& member) {
@@ -118,6 +122,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
                    milliseconds(1)),
       bind_duration("detection.shelf_timeout", settings.detection.shelf_timeout),
       bind_duration("detection.host_timeout", settings.detection.host_timeout),
+      bind_boolean("detection.compare_speed", settings.detection.compare_speed),
       // An idle event loop can take 50 ms to publish its progress.
       bind_timeout("watchdog.hang_timeout", settings.watchdog.hang_timeout,
                    settings.watchdog.is_hang_timeout_adaptive, Settings().watchdog.hang_timeout,
@@ -126,6 +131,8 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_duration("watchdog.keepalive_interval", settings.watchdog.keepalive_interval),
       bind_optional_port("watchdog.portal_takeover_port", settings.watchdog.portal_takeover_port),
       bind_boolean("journal.sync", settings.journal.sync),
+      bind_enum("journal.log", settings.journal.log, {"auto", "shelves", "controllers"}),
+      bind_boolean("journal.forward", settings.journal.forward),
       bind_boolean("shelf.preallocate", settings.shelf.preallocate),
       bind_enum("takeover.on_stale_mirror", settings.takeover.on_stale_mirror,
                 {"offline", "recover"}),
@@ -143,7 +150,11 @@ std::vector<Setting> bind_settings(Settings& settings) {
                  settings.placement.survivor_writes_per_second),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
+      bind_duration("protection.deleted_volume_retention",
+                    settings.protection.deleted_volume_retention, Duration::zero()),
+      bind_duration("protection.max_lock", settings.protection.max_lock, std::chrono::seconds(1)),
       bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),
+      bind_duration("rebuild.spare_delay", settings.rebuild.spare_delay),
       bind_rate("scrub.bytes_per_second", settings.scrub.bytes_per_second),
       bind_duration("scrub.interval", settings.scrub.interval),
       bind_boolean("upgrade.allow_duplicate_writes", settings.upgrade.allow_duplicate_writes),

@@ -19,6 +19,33 @@ void TableReader::read_string(std::string_view key, std::string& value) {
   value = text;
 }
 
+std::vector<std::string> TableReader::read_strings(std::string_view key) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return {};
+  std::vector<std::string> values;
+  if (const toml::array* elements = node->as_array()) {
+    for (const toml::node& element : *elements) values.push_back(element.value_or(std::string()));
+  }
+  const auto is_invalid = [](const std::string& text) {
+    return text.empty() || text.contains('\0');
+  };
+  if (!values.empty() && std::ranges::none_of(values, is_invalid)) return values;
+  report_error(key, fmt::format("{} must be a list of non-empty strings in brackets, not '{}'", key,
+                                convert_to_text(*node)));
+  return {};
+}
+
+void TableReader::read_boolean(std::string_view key, bool& value) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  if (node->is_boolean()) {
+    value = node->as_boolean()->get();
+  } else {
+    report_error(key, fmt::format("{} must be true or false without quotes, not '{}'", key,
+                                  convert_to_text(*node)));
+  }
+}
+
 std::vector<TableReader> TableReader::read_tables(std::string_view key) {
   const toml::node* node = find_node(key);
   if (node == nullptr) return {};

@@ -11,6 +11,9 @@
 
 namespace pairstore {
 
+// Errors name a line, but not path.
+Result<toml::table> parse_toml_file(const std::string& path);
+
 // Reads the keys of one TOML table. The first error of all readers that share a status is kept in
 // it, with its line number.
 class TableReader {
@@ -19,6 +22,10 @@ class TableReader {
 
   // read_string() and read_value() leave value unchanged if key is absent or invalid.
   void read_string(std::string_view key, std::string& value);
+  // Returns an empty list if key is absent or invalid.
+  std::vector<std::string> read_strings(std::string_view key);
+  [[nodiscard]] bool contains_key(std::string_view key) const { return table_.contains(key); }
+  void read_boolean(std::string_view key, bool& value);
   template <typename T, typename Value>
   void read_value(std::string_view key, Result<T> (*parse_value)(std::string_view), Value& value) {
     const toml::node* node = find_node(key);

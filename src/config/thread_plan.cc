@@ -8,16 +8,24 @@ namespace {
 
 struct ThreadCounts {
   size_t min_cores_per_pool;
-  size_t readers;
-  size_t pool_loop_io;
-  size_t worker_io;
   size_t encoders;
 };
 
 // With fewer cores, a further thread only adds hand-offs (journal/0921-threads-and-polling.md).
-constexpr std::array<ThreadCounts, 5> kThreadCounts{
-    {{0, 0, 0, 0, 0}, {4, 1, 1, 0, 0}, {8, 2, 2, 1, 1}, {12, 2, 3, 1, 1}, {24, 3, 4, 2, 2}}};
+constexpr std::array<ThreadCounts, 5> kThreadCounts{{{0, 0}, {4, 1}, {8, 2}, {12, 3}, {24, 4}}};
 constexpr size_t kMinForcedCoresPerPool = 8;
+constexpr size_t kCoresPerLogThread = 4;
+constexpr size_t kMaxLogThreadCount = 2;
+// See journal/4000-front-end-threads.md.
+constexpr size_t kFrontEndThreadsPerEightCores = 3;
+constexpr size_t kMinFrontEndThreadCount = 2;
+constexpr size_t kMaxFrontEndThreadCount = 16;
+
+size_t get_front_end_thread_count(size_t core_count, bool is_forced) {
+  const size_t count = core_count * kFrontEndThreadsPerEightCores / 8;
+  if (count < kMinFrontEndThreadCount && !is_forced) return 0;
+  return std::clamp(count, kMinFrontEndThreadCount, kMaxFrontEndThreadCount);
+}
 
 }  // namespace
 
@@ -29,10 +37,9 @@ ThreadPlan plan_threads(const PoolLocator& pool, size_t core_count) {
       std::max(core_count / pool.get_pair().pools.size(), is_forced ? kMinForcedCoresPerPool : 0);
   const ThreadCounts& counts = *std::prev(std::ranges::upper_bound(
       kThreadCounts, cores_per_pool, {}, &ThreadCounts::min_cores_per_pool));
-  return {.reader_count = counts.readers,
+  return {.reader_count = get_front_end_thread_count(core_count, is_forced),
           .encoder_count = counts.encoders,
-          .pool_loop_io = {.thread_count = counts.pool_loop_io, .is_forced = is_forced},
-          .worker_io = {.thread_count = counts.worker_io, .is_forced = is_forced}};
+          .log_count = std::min(cores_per_pool / kCoresPerLogThread, kMaxLogThreadCount)};
 }
 
 }  // namespace pairstore

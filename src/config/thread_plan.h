@@ -4,13 +4,12 @@
 
 namespace pairstore {
 
-// The optional threads of one pool in a controller. A shelf has none, because passing its bytes
-// between cores costs more than their encryption (journal/0921-threads-and-polling.md).
+// The optional threads of one pool in a controller.
 struct ThreadPlan {
+  // The controller's front-end threads, which its pools share. Each is a reader of every pool.
   size_t reader_count = 0;
   size_t encoder_count = 0;
-  IoThreadOptions pool_loop_io;
-  IoThreadOptions worker_io;
+  size_t log_count = 0;  // See LogThreads.
 };
 
 // core_count is that of the process, which may have to serve every pool of its pair.

@@ -4,6 +4,15 @@
 
 namespace pairstore {
 
+namespace {
+
+// A wide pool has many small disks, each of which would otherwise waste up to 1 MiB.
+uint64_t align_disk_size(uint64_t size_bytes, size_t shelf_count) {
+  return align_up(size_bytes, shelf_count == kQuorumShelfCount ? kMiB : 64 * kKiB);
+}
+
+}  // namespace
+
 Result<ControllerLocator> find_controller(const ClusterConfig& config, std::string_view name) {
   std::vector<std::string_view> known_names;
   for (const PairConfig& pair : config.pairs) {
@@ -60,29 +69,37 @@ Address get_watchdog_metrics_address(const ControllerConfig& controller) {
       make_loopback_address(controller.address, /*port_offset=*/2000));
 }
 
-uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf) {
-  // Two of three shelves hold data. The space beyond the capacity keeps garbage collection cheap in
-  // a full pool, and a small pool needs relatively more for its free segments.
-  const uint64_t data_bytes =
-      (capacity_bytes / 8 * 11) + std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB);
-  return std::max(align_up(data_bytes / (kShelfMajority * data_disks_per_shelf), kMiB), 4 * kMiB);
+uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf,
+                                    size_t shelf_count) {
+  // All shelves but one hold data. The space beyond the capacity keeps garbage collection cheap in
+  // a full pool, and a small pool needs relatively more for its free segments. Wide stripes write
+  // less parity, so they can afford more garbage collection (journal/4500).
+  const uint64_t eighth_bytes = capacity_bytes / 8;
+  const uint64_t reserve_bytes = std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB);
+  const uint64_t data_bytes = shelf_count == kQuorumShelfCount
+                                  ? (11 * eighth_bytes) + reserve_bytes
+                                  : (9 * eighth_bytes) + std::max(eighth_bytes, reserve_bytes);
+  return std::max(
+      align_disk_size(data_bytes / ((shelf_count - 1) * data_disks_per_shelf), shelf_count),
+      4 * kMiB);
 }
 
 size_t get_columns_per_shelf(const PoolConfig& pool) {
   return std::min(pool.data_disks_per_shelf, kMaxColumnsPerShelf);
 }
 
-uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf) {
+uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf,
+                                   size_t shelf_count) {
   if (pool.capacity_bytes == 0) return pool.data_disk_size_bytes;
   const uint64_t full_width_size =
-      get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+      get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf, shelf_count);
   return std::max(pool.data_disk_size_bytes,
-                  add_parity_reserve(full_width_size, columns_per_shelf));
+                  add_parity_reserve(full_width_size, columns_per_shelf, shelf_count));
 }
 
-uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf) {
-  const uint64_t data_column_count = kShelfMajority * columns_per_shelf;
-  return align_up(size_bytes * data_column_count / (data_column_count - 1), kMiB);
+uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf, size_t shelf_count) {
+  const uint64_t data_column_count = (shelf_count - 1) * columns_per_shelf;
+  return align_disk_size(size_bytes * data_column_count / (data_column_count - 1), shelf_count);
 }
 
 const std::string& get_home_owner(const PoolLocator& pool) {

@@ -34,7 +34,8 @@ Address get_watchdog_metrics_address(const ControllerConfig& controller);
 
 // Returns the size of a data disk with which the pool holds its capacity in full-width segments.
 // It is the default and the minimum of data_disk_size.
-uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
+uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf,
+                                    size_t shelf_count = kQuorumShelfCount);
 
 // Returns how many columns of each segment a shelf holds, if the pool is created now.
 size_t get_columns_per_shelf(const PoolConfig& pool);
@@ -42,10 +43,11 @@ size_t get_columns_per_shelf(const PoolConfig& pool);
 // Returns the size of a data disk with which the pool holds its capacity while one shelf is down,
 // in segments that keep a parity column. That is at least data_disk_size. columns_per_shelf is
 // fixed when the pool is created.
-uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf);
+uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf,
+                                   size_t shelf_count = kQuorumShelfCount);
 // Returns the size of a data disk that holds as much in such segments as a disk of size_bytes holds
 // at full width.
-uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf);
+uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf, size_t shelf_count);
 
 // Returns the name of the controller that serves pool while both controllers are up.
 const std::string& get_home_owner(const PoolLocator& pool);

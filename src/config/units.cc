@@ -96,12 +96,22 @@ Result<Duration> parse_duration(std::string_view text) {
   if (space != std::string::npos && absl::ascii_isalpha(normalized[space + 1])) {
     normalized.erase(space, 1);
   }
+  // Abseil has no unit for days, so leading days are parsed as hours.
+  const size_t days_end = normalized.find('d');
+  const bool has_days = days_end != std::string::npos;
+  const std::string days_text = has_days ? normalized.substr(0, days_end) + "h" : "0";
+  if (has_days) normalized = "0h" + normalized.substr(days_end + 1);
+  absl::Duration days;
   absl::Duration duration;
-  if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
+  const bool is_valid = std::ranges::count_if(days_text, absl::ascii_isalpha) <= 1 &&
+                        absl::ParseDuration(days_text, &days) &&
+                        absl::ParseDuration(normalized, &duration);
+  duration += 24 * days;
+  if (!is_valid || days < absl::ZeroDuration() || duration < absl::ZeroDuration() ||
       duration > kMaxDuration) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "'{}' is not a duration between 0 and {}; use a number with ms, s, m or h, "
-                      "such as 350ms",
+                      "'{}' is not a duration between 0 and {}; use a number with ms, s, m, h "
+                      "or d, such as 350ms",
                       text, absl::FormatDuration(kMaxDuration));
   }
   return absl::ToChronoNanoseconds(duration);

@@ -95,8 +95,22 @@ class Validator {
         register_ports(controller.iscsi_address, pool_count, "iscsi_address of " + controller.name);
       }
     }
-    for (const ShelfConfig& shelf : pair.shelves) check_node(shelf, pool_count);
-    for (const PoolConfig& pool : pair.pools) check_pool(pool);
+    check_shelves(pair);
+    for (const PoolConfig& pool : pair.pools) check_pool(pool, pair);
+  }
+
+  void check_shelves(const PairConfig& pair) {
+    for (const ShelfConfig& shelf : pair.shelves) {
+      check_node(shelf, pair.pools.size());
+      require(shelf.has_data_disks || !shelf.has_devices(),
+              "{} has both devices and has_data_disks = false; remove one of these keys",
+              shelf.name);
+    }
+    const size_t count = std::ranges::count_if(pair.shelves, &ShelfConfig::has_data_disks);
+    require(count >= kMinDataShelfCount,
+            "pair '{}' has {} shelves with data disks, but needs {}; add a shelf, or remove "
+            "has_data_disks = false",
+            pair.name, count, kMinDataShelfCount);
   }
 
   template <typename NodeConfig>
@@ -111,7 +125,7 @@ class Validator {
             node.name, node.directory);
   }
 
-  void check_pool(const PoolConfig& pool) {
+  void check_pool(const PoolConfig& pool, const PairConfig& pair) {
     check_name(pool.name);
     require(pool.data_disks_per_shelf <= kMaxDataDisksPerShelf,
             "pool '{}' has data_disks_per_shelf = {}; use 1 to {}", pool.name,
@@ -122,9 +136,11 @@ class Validator {
               "pool '{}' has {} {}; use a multiple of 4K from 1M to {}", pool.name, key,
               format_size(size), format_size(kMaxPoolCapacity));
     }
+    // Devices can exceed data_disk_size. The owner limits the capacity to what they hold.
+    if (pair.has_devices()) return;
     // Smaller disks would let the pool acknowledge writes that no checkpoint can store.
-    const uint64_t min_disk_size =
-        get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+    const uint64_t min_disk_size = get_default_data_disk_size(
+        pool.capacity_bytes, pool.data_disks_per_shelf, pair.shelves.size());
     require(pool.data_disk_size_bytes >= min_disk_size,
             "pool '{}' has data_disk_size {}, but capacity {} needs {}; lower capacity, or raise "
             "data_disks_per_shelf",

@@ -29,7 +29,11 @@ void ActivityMeter::record_reply(const RequestContext& context, TimePoint now) {
     return;
   }
   advance_windows(now);
-  current_window_[{request.volume_id, context.credential_id}].add_counters(counters);
+  Counters& totals = current_window_[{request.volume_id, context.credential_id}];
+  if (totals.reads.count == 0 && counters.reads.count != 0 && on_first_read_) {
+    on_first_read_(request.volume_id, context.credential_id);
+  }
+  totals.add_counters(counters);
 }
 
 void ActivityMeter::advance_windows(TimePoint now) {

@@ -17,7 +17,9 @@ class ActivityMeter {
   static constexpr Duration kWindowDuration = std::chrono::seconds(2);
   static constexpr size_t kMaxReportedCount = 1024;
 
-  explicit ActivityMeter(TimePoint now) : window_start_time_(now) {}
+  // Calls on_first_read once in each window for each volume and host that reads it.
+  explicit ActivityMeter(TimePoint now, Callback<VolumeId, CredentialId> on_first_read = nullptr)
+      : window_start_time_(now), on_first_read_(std::move(on_first_read)) {}
 
   // Requires that the request has succeeded, so that only existing volumes take memory.
   void record_reply(const RequestContext& context, TimePoint now);
@@ -44,6 +46,7 @@ class ActivityMeter {
   void advance_windows(TimePoint now);
 
   TimePoint window_start_time_;
+  Callback<VolumeId, CredentialId> on_first_read_;
   Window current_window_;
   Window previous_window_;
 };

@@ -1,13 +1,19 @@
 #include "controller/admin_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/audit.h"
 #include "config/controller_values.h"
 #include "ha/ownership_record.h"
 #include "pool/encryption/pool_key.h"
 #include "pool/loss_list.h"
 #include "protocol/feature_level.h"
+#include "protocol/request_policy.h"
 
 namespace pairstore {
 namespace {
+
+constexpr size_t kMaxCallerTextLength = 1024;
 
 Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRequest& request) {
   const Result<DiskManager*> disks = coordinator.get_disk_manager();
@@ -18,6 +24,16 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
     (*disks)->start_scrub();
     return {};
   }
+  if (request.has_retire_shelf())
+    return (*disks)->retire_shelf(request.retire_shelf().shelf_index());
+  if (request.has_add_shelf()) {
+    if (!supports_feature(coordinator.get_status().record(), Feature::kDataShelves)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "data shelves need feature level {}; upgrade both controllers",
+                        get_required_level(Feature::kDataShelves));
+    }
+    return (*disks)->add_shelf(request.add_shelf().shelf_index());
+  }
   const auto get_address = [](const auto& disk) {
     return DiskAddress{static_cast<uint16_t>(std::min<uint32_t>(disk.shelf_index(), UINT16_MAX)),
                        static_cast<uint16_t>(std::min<uint32_t>(disk.slot_index(), UINT16_MAX))};
@@ -27,11 +43,12 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
                                       request.accept_replacement().accepts_data_loss());
 }
 
-proto::ControllerConfiguration describe_configuration(const PoolNodeOptions& options) {
+proto::ControllerConfiguration describe_configuration(const PoolNodeOptions& options,
+                                                      const MasterKeys& keys) {
   const PoolLocator& pool = options.pool;
   proto::ControllerConfiguration configuration;
   configuration.set_feature_level(kSupportedFeatureLevel);
-  configuration.set_key_fingerprint(compute_key_fingerprint(options.master_key));
+  configuration.set_key_fingerprint(compute_key_fingerprint(keys.newest));
   configuration.set_capacity_bytes(pool.get_pool().capacity_bytes);
   configuration.set_data_disks_per_shelf(pool.get_pool().data_disks_per_shelf);
   configuration.set_data_disk_size_bytes(pool.get_pool().data_disk_size_bytes);
@@ -61,7 +78,7 @@ AdminService::AdminService(const Dependencies& dependencies)
       activity_(dependencies.activity),
       events_(dependencies.events),
       options_(dependencies.options),
-      configuration_(describe_configuration(options_)) {}
+      configuration_(describe_configuration(options_, coordinator_.get_master_keys())) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   connections_.push_front({.connection = std::move(connection)});
@@ -104,6 +121,7 @@ proto::PoolStatus AdminService::get_status() const {
   }
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
+  status.set_request_fence(request_fence_);
   status.set_unix_seconds(options_.get_unix_time() / std::chrono::seconds(1));
   if (const std::chrono::seconds expiry(options_.get_certificate_expiry_time());
       expiry.count() != 0) {
@@ -113,12 +131,74 @@ proto::PoolStatus AdminService::get_status() const {
             .count());
   }
   *status.mutable_configuration() = configuration_;
+  status.set_is_key_rotation_pending(is_key_rotation_pending());
   return status;
 }
 
+bool AdminService::is_key_rotation_pending() const {
+  const MasterKeys& keys = coordinator_.get_master_keys();
+  const std::string& wrapped_key = coordinator_.get_record().wrapped_pool_key();
+  return !keys.earlier.empty() && !wrapped_key.empty() &&
+         (options_.has_new_key_file() || !unwrap_pool_key(wrapped_key, keys.newest));
+}
+
+Status AdminService::reload_keys() {
+  const Result<std::vector<std::string>> loaded = options_.load_master_keys();
+  if (!loaded) return make_error(ErrorCode::kFailedPrecondition, "{}", loaded.error().message);
+  MasterKeys& keys = coordinator_.get_master_keys();
+  keys.add_keys(*loaded);
+  configuration_.set_key_fingerprint(compute_key_fingerprint(keys.newest));
+  return {};
+}
+
+Task<> AdminService::advance_request_fence() {
+  const uint64_t fence = request_fence_++;
+  const auto is_earlier = [this, fence](uint64_t running_fence) {
+    return running_fence - options_.incarnation <= fence - options_.incarnation;
+  };
+  while (std::ranges::any_of(running_fences_, is_earlier)) {
+    co_await sleep_for(clock_, options_.pool.get_settings().detection.heartbeat_interval);
+  }
+}
+
+Task<Result<std::string>> AdminService::execute_and_audit_request(
+    const proto::AdminRequest& request) {
+  const proto::Caller& caller = request.caller();
+  AuditEvent event{
+      .pool_name = options_.pool.get_pool().name,
+      .user_name = caller.token_name().empty()
+                       ? kClusterSecretPrincipal
+                       : caller.token_name().substr(0, kMaxCallerTextLength),
+      .action = get_request_policy(options_.pool, request).action.substr(0, kMaxCallerTextLength),
+      .result = make_error(ErrorCode::kCancelled, "the client disconnected before the outcome"),
+      .client_user = caller.user().substr(0, kMaxCallerTextLength),
+      .command = caller.command().substr(0, kMaxCallerTextLength)};
+  const absl::Cleanup record_event = [&event] {
+    if (!event.action.empty()) record_audit_event(std::move(event));
+  };
+  Result<std::string> result = co_await execute_request(request);
+  event.result = result ? Status() : forward_error(result);
+  if (result && !result->empty()) event.action += ": " + *result;
+  // A client repeats a request that is vetoed for now ten times a second.
+  if (!result && result.error().code == ErrorCode::kUnavailable && request.has_hand_over()) {
+    event.action.clear();
+  }
+  co_return result;
+}
+
 Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest request) {
-  const Result<std::string> result = co_await execute_request(request);
+  Result<std::string> result = co_await execute_and_audit_request(request);
   proto::AdminReply reply;
+  if (result && request.has_read_audit_log()) {
+    const Task<Result<proto::AuditRecords>> read =
+        options_.read_audit_log(request.read_audit_log());
+    Result<proto::AuditRecords> records = co_await read;
+    if (records) {
+      *reply.mutable_audit_records() = std::move(*records);
+    } else {
+      result = forward_error(records);
+    }
+  }
   if (!result) reply.set_error_code(std::to_underlying(result.error().code));
   reply.set_message(result ? *result : result.error().message);
   *reply.mutable_status() = get_status();
@@ -155,15 +235,35 @@ Task<> AdminService::wait_for_host_paths() {
 Task<Result<std::string>> AdminService::execute_request(const proto::AdminRequest& request) {
   if ((request.has_expected_incarnation() &&
        request.expected_incarnation() != options_.incarnation) ||
+      (request.has_expected_request_fence() &&
+       request.expected_request_fence() != request_fence_) ||
       (request.has_max_takeover_epoch() &&
        coordinator_.get_record().takeover_epoch() > request.max_takeover_epoch())) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the controller has restarted or pool {} has had a takeover since the "
-                         "request began; repeat it",
-                         options_.pool.get_pool().name);
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the controller has restarted or was fenced, or pool {} has had a takeover, "
+        "since the request began; repeat it",
+        options_.pool.get_pool().name);
   }
+  const auto running_fence = request.has_expected_request_fence()
+                                 ? running_fences_.insert(request_fence_)
+                                 : running_fences_.end();
+  const absl::Cleanup end_request = [this, running_fence] {
+    if (running_fence != running_fences_.end()) running_fences_.erase(running_fence);
+  };
   Status status;
   switch (request.operation_case()) {
+    case proto::AdminRequest::kRecordRevocations:
+      status = co_await coordinator_.record_revocations(request.record_revocations());
+      break;
+    case proto::AdminRequest::kReloadKeys:
+      status = reload_keys();
+      break;
+    case proto::AdminRequest::kRewrapKey:
+      status = co_await coordinator_.rewrap_key(request.rewrap_key());
+      break;
+    case proto::AdminRequest::kRecordAction:
+    case proto::AdminRequest::kReadAuditLog:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::kGetEvents:
       break;
@@ -184,6 +284,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kCreatePool:
       status = co_await coordinator_.create_pool(request.create_pool());
       break;
+    case proto::AdminRequest::kAdvanceRequestFence:
+      co_await advance_request_fence();
+      break;
     case proto::AdminRequest::kDropMirror:
       coordinator_.drop_mirror();
       break;
@@ -197,6 +300,8 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kDiscardLosses:
     case proto::AdminRequest::kFailDisk:
     case proto::AdminRequest::kAcceptReplacement:
+    case proto::AdminRequest::kAddShelf:
+    case proto::AdminRequest::kRetireShelf:
     case proto::AdminRequest::kStartScrub:
       status = execute_disk_request(coordinator_, request);
       break;
@@ -205,8 +310,11 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
         co_return make_error(ErrorCode::kFailedPrecondition, "the controller still serves {}",
                              options_.pool.get_pool().name);
       }
-      status =
-          co_await options_.request_restart(!coordinator_.get_record().wrapped_pool_key().empty());
+      {
+        const Task<Status> restart =
+            options_.request_restart(coordinator_.get_record().wrapped_pool_key());
+        status = co_await restart;
+      }
       break;
     case proto::AdminRequest::OPERATION_NOT_SET:
       status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");

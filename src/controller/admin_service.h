@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "controller/activity_meter.h"
 #include "controller/load_meter.h"
@@ -39,8 +40,12 @@ class AdminService {
   };
 
   Task<> answer_request(Connection& connection, proto::AdminRequest request);
+  Task<Result<std::string>> execute_and_audit_request(const proto::AdminRequest& request);
   // Returns the reply's message.
   Task<Result<std::string>> execute_request(const proto::AdminRequest& request);
+  Task<> advance_request_fence();
+  Status reload_keys();
+  [[nodiscard]] bool is_key_rotation_pending() const;
   Task<> wait_for_host_paths();
 
   Clock& clock_;
@@ -52,6 +57,9 @@ class AdminService {
   ActivityMeter& activity_;
   const EventLog& events_;
   PoolNodeOptions options_;
+  uint64_t request_fence_ = options_.incarnation;
+  // The expected_request_fence of each running request that has one.
+  std::multiset<uint64_t> running_fences_;
   proto::ControllerConfiguration configuration_;
   std::list<AdminConnection> connections_;
 };

@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "config/cluster_config.h"
+#include "controller/shared_threads.h"
 #include "frontend/memory_budget.h"
 #include "frontend/target_directory.h"
 #include "protocol/admin.pb.h"
@@ -13,8 +14,10 @@
 
 namespace pairstore {
 
+class SharedSpeedState;
+
 // All that one controller does for one pool, as its owner or as the partner. It runs on one event
-// loop, and the pool's store on that loop's worker.
+// loop, its hosts' connections on the shared threads, and its store on that loop's worker.
 // Destroying it without shut_down() writes nothing, and so is equivalent to a crash.
 class PoolNode {
  public:
@@ -34,6 +37,16 @@ struct PoolNodeOptions {
   uint64_t incarnation = 0;
   // The contents of the key file. If it is empty, a new pool is not encrypted.
   std::string master_key;
+  // Reads the key files, at the start and for a rotation. See load_master_keys().
+  std::function<Result<std::vector<std::string>>()> load_master_keys = [] {
+    return std::vector<std::string>();
+  };
+  std::function<bool()> has_new_key_file = [] { return false; };
+  // Reads the audit log of the process without blocking the loop.
+  std::function<Task<Result<proto::AuditRecords>>(proto::AuditQuery)> read_audit_log =
+      [](proto::AuditQuery) -> Task<Result<proto::AuditRecords>> {
+    co_return proto::AuditRecords();
+  };
   // Of the process.
   uint32_t core_count = 0;
   // Smaller only in simulations.
@@ -45,13 +58,15 @@ struct PoolNodeOptions {
   std::function<int64_t()> get_certificate_expiry_time = [] { return 0; };
   std::shared_ptr<EventLog> events = std::make_shared<EventLog>(Duration::zero);
   // Makes the whole process restart shortly after it has succeeded.
-  std::function<Task<Status>(bool is_pool_encrypted)> request_restart = [](bool) -> Task<Status> {
-    co_return Status();
-  };
-  // Shared by the pools of one controller.
+  std::function<Task<Status>(std::string wrapped_pool_key)> request_restart =
+      [](std::string) -> Task<Status> { co_return Status(); };
+  // Shared by the pools of one controller. If threads is null, the pool starts its own.
+  std::shared_ptr<SharedThreads> threads;
   std::shared_ptr<TargetDirectory> targets = std::make_shared<TargetDirectory>();
   std::shared_ptr<std::atomic<size_t>> running_probe_count =
       std::make_shared<std::atomic<size_t>>();
+  // Shared by the pools of a controller. Null gives this node one of its own, without a CPU probe.
+  std::shared_ptr<SharedSpeedState> speed;
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

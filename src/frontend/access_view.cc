@@ -58,14 +58,28 @@ SharedMappedVolumes update_mapped_volumes(const PoolState& state, const proto::H
   return volumes;
 }
 
+const std::string& get_view_name(const HostView& host) { return host.record.name(); }
+
+std::vector<HostView> build_bucket(const PoolState& state, uint32_t index,
+                                   const AccessView* previous) {
+  std::vector<HostView> hosts;
+  for (const proto::HostRecord& record : state.get_access().get_hosts().get_bucket(index)) {
+    if (is_host_deleted(record)) continue;
+    hosts.push_back({record, update_mapped_volumes(state, record, previous)});
+  }
+  std::ranges::sort(hosts, {}, get_view_name);
+  return hosts;
+}
+
 AccessView build_access_view(const PoolState& state, const AccessView* previous) {
-  const AccessControl& access = state.get_access();
-  const ViewVersions& versions = access.get_view_versions();
+  const ViewVersions& versions = state.get_access().get_view_versions();
   AccessView view{.id_offset = state.get_catalog().get_id_offset(),
                   .version = versions.get_version()};
-  for (const auto& [name, record] : access.get_hosts().get_records()) {
-    if (is_host_deleted(record)) continue;
-    view.hosts.push_back({record, update_mapped_volumes(state, record, previous)});
+  for (uint32_t index = 0; index < kHostBucketCount; ++index) {
+    view.buckets.at(index) =
+        previous != nullptr && !versions.has_bucket_changed(index, previous->version)
+            ? previous->buckets.at(index)
+            : std::make_shared<const std::vector<HostView>>(build_bucket(state, index, previous));
   }
   return view;
 }
@@ -73,10 +87,18 @@ AccessView build_access_view(const PoolState& state, const AccessView* previous)
 }  // namespace
 
 const HostView* AccessView::find_host(const std::string& name) const {
-  const auto host = std::ranges::lower_bound(
-      hosts, name, {},
-      [](const HostView& other) -> const std::string& { return other.record.name(); });
+  const std::vector<HostView>& hosts = *buckets.at(get_host_bucket(name));
+  const auto host = std::ranges::lower_bound(hosts, name, {}, get_view_name);
   return host != hosts.end() && host->record.name() == name ? &*host : nullptr;
+}
+
+const HostView* AccessView::find_host_by_credential(uint64_t credential_id) const {
+  for (const auto& bucket : buckets) {
+    for (const HostView& host : *bucket) {
+      if (host.record.credential_id() == credential_id) return &host;
+    }
+  }
+  return nullptr;
 }
 
 std::shared_ptr<const AccessView> update_access_view(const PoolState& state,
@@ -87,8 +109,12 @@ std::shared_ptr<const AccessView> update_access_view(const PoolState& state,
                   ? previous
                   : std::make_shared<const AccessView>(build_access_view(state, previous.get()));
   if constexpr (kHasTestHooks) {  // Exposes a missing invalidation.
-    for (const HostView& host : view->hosts) {
-      PAIRSTORE_CHECK(*host.volumes == collect_mapped_volumes(access, host.record));
+    for (const auto& [name, record] : access.get_hosts().get_records()) {
+      const HostView* host = view->find_host(name);
+      PAIRSTORE_CHECK((host == nullptr) == is_host_deleted(record));
+      if (host == nullptr) continue;
+      PAIRSTORE_CHECK(host->record.version() == record.version());
+      PAIRSTORE_CHECK(*host->volumes == collect_mapped_volumes(access, record));
     }
   }
   return view;

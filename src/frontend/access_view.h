@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "base/types.h"
 #include "base/uuid.h"
 #include "protocol/access.pb.h"
+#include "protocol/host_buckets.h"
 
 namespace pairstore {
 
@@ -42,10 +44,14 @@ struct HostView {
 struct AccessView {
   // Returns null if no host has that name.
   [[nodiscard]] const HostView* find_host(const std::string& name) const;
+  // Takes time in proportion to the hosts.
+  [[nodiscard]] const HostView* find_host_by_credential(uint64_t credential_id) const;
 
-  std::vector<HostView> hosts;  // Sorted by name.
-  uint32_t id_offset = 0;       // See MailboxRecord.
-  uint64_t version = 0;         // See ViewVersions.
+  // By get_host_bucket(), and each sorted by name. They are never null, and consecutive views share
+  // those that have not changed.
+  std::array<std::shared_ptr<const std::vector<HostView>>, kHostBucketCount> buckets;
+  uint32_t id_offset = 0;  // See MailboxRecord.
+  uint64_t version = 0;    // See ViewVersions.
 };
 
 // previous is null, or an earlier view of state. Returns it if nothing has changed.

@@ -67,7 +67,8 @@ bool BufferLease::try_acquire() {
   }
   // The command has been admitted, so it precedes the new requests of its connection's tier.
   const std::optional<size_t> tier = account_.find_tier(0);
-  if (!tier || budget.general_bytes_ > budget.thresholds_[std::min(*tier, kFirstRequestTier) + 1]) {
+  if (!tier || budget.get_total_general_bytes() >
+                   budget.thresholds_[std::min(*tier, kFirstRequestTier) + 1]) {
     return false;
   }
   is_granted_ = true;

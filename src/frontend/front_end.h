@@ -9,6 +9,8 @@
 
 namespace pairstore {
 
+class ThreadReplySink;
+
 // What path tracking must know about the hosts of a protocol.
 struct ProtocolTraits {
   std::string_view name;
@@ -82,6 +84,9 @@ class FrontEnd {
   // An operator's command is about to be answered. No waiting request of a connection that it has
   // revoked may start afterwards. Called while the pool sends that reply.
   virtual void apply_revocations() {}
+  // See ReplySink for both. Only one front end may have sinks.
+  virtual ThreadReplySink* find_thread_sink(size_t /*thread_index*/) { return nullptr; }
+  virtual void record_thread_reply(uint64_t /*channel_id*/, const HostRequest& /*request*/) {}
   // reason is empty unless this controller knows that the pool is offline.
   virtual void handle_offline_reason(const std::string& /*reason*/) {}
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <map>
 
@@ -60,23 +61,53 @@ inline uint64_t get_request_bytes(const HostRequest& request) {
 // request's data or starts its read. The fuller the general share is, the less one connection may
 // hold, so its end serves only connections that hold little. Connections that hold memory without
 // progress are closed if others wait for it.
+//
+// Each thread that serves connections has its own object, a part of the budget, and sees the other
+// parts through one counter.
 class MemoryBudget {
+  struct SharedUsage;
+
  public:
   static constexpr uint64_t kDefaultSize = 512 * kMiB;
 
-  MemoryBudget(Clock& clock, uint64_t size_bytes, Logger logger);
+  // Bytes of the general share on their way from one part to another. For any thread.
+  class PortableCharge {
+   public:
+    PortableCharge(const MemoryBudget& budget, uint64_t bytes);
+    // Offsets bytes that two parts have charged, until one of them learns of the other's charge.
+    static PortableCharge make_credit(const MemoryBudget& budget, uint64_t bytes) {
+      return {budget, -bytes};
+    }
+    PortableCharge(PortableCharge&&) = default;
+    PortableCharge& operator=(PortableCharge&&) = delete;
+    ~PortableCharge();
+
+   private:
+    std::shared_ptr<SharedUsage> shared_;
+    uint64_t bytes_;
+  };
+
+  // Creates part 0 of part_count.
+  MemoryBudget(Clock& clock, uint64_t size_bytes, Logger logger, size_t part_count = 1);
+  // Creates another part of the budget of first_part, for the thread of clock.
+  MemoryBudget(Clock& clock, const MemoryBudget& first_part, size_t part_index,
+               Callback<std::string> log_warning);
+  MemoryBudget(const MemoryBudget&) = delete;
+  MemoryBudget& operator=(const MemoryBudget&) = delete;
+  ~MemoryBudget();
 
   static constexpr uint64_t get_general_size(uint64_t size_bytes) { return size_bytes / 8 * 3; }
 
   [[nodiscard]] uint64_t get_size() const { return size_; }
-  // Of the general and the limited share.
-  [[nodiscard]] uint64_t get_used_bytes() const { return general_bytes_ + limited_bytes_; }
-  [[nodiscard]] uint64_t get_waiting_count() const { return waiting_count_; }
-  [[nodiscard]] uint64_t get_eviction_count() const { return eviction_count_; }
+  // These cover all parts. The bytes are those of the general and the limited share.
+  [[nodiscard]] uint64_t get_used_bytes() const;
+  [[nodiscard]] uint64_t get_waiting_count() const;
+  [[nodiscard]] uint64_t get_eviction_count() const;
+  void log_warning(std::string message) { log_warning_(std::move(message)); }
 
   // A request is charged until the pool answers it, which can be after the end of its connection.
   void add_request(uint64_t bytes) {
-    general_bytes_ += bytes;
+    add_general_bytes(bytes);
     general_request_bytes_ += bytes;
   }
   void remove_request(uint64_t bytes) {
@@ -84,11 +115,11 @@ class MemoryBudget {
     release_general_bytes(bytes);
   }
   [[nodiscard]] bool has_limited_space(uint64_t bytes) const {
-    return limited_bytes_ + bytes <= size_ / 2;
+    return shared_->limited_bytes.load(std::memory_order_relaxed) + bytes <= size_ / 2;
   }
   // False if the general share will soon refuse connections that hold nothing.
   [[nodiscard]] bool has_general_space() const {
-    return general_bytes_ <= thresholds_[kFirstRequestTier - 1];
+    return get_total_general_bytes() <= thresholds_[kFirstRequestTier - 1];
   }
   void move_request_to_limited_share(uint64_t bytes);
   void remove_limited_request(uint64_t bytes);
@@ -106,21 +137,57 @@ class MemoryBudget {
   // Holds one request of kMaxTransferSize. A larger request has this tier if it is alone.
   static constexpr size_t kFirstRequestTier = 3;
 
+  // What a part publishes for reports and evictions. Only its own thread writes it.
+  struct alignas(64) PartUsage {
+    std::atomic<uint64_t> general_bytes = 0;
+    std::atomic<uint64_t> waiting_count = 0;
+    std::atomic<uint64_t> eviction_count = 0;
+    std::atomic<uint64_t> stalled_bytes = 0;
+    std::atomic<bool> has_blocked_connection = false;
+  };
+  struct SharedUsage {
+    explicit SharedUsage(size_t part_count) : parts(part_count) {}
+
+    // The claims of all parts, and portable_bytes.
+    alignas(64) std::atomic<uint64_t> claimed_bytes = 0;
+    std::atomic<uint64_t> portable_bytes = 0;
+    std::atomic<uint64_t> limited_bytes = 0;
+    std::vector<PartUsage> parts;
+  };
+
+  MemoryBudget(Clock& clock, uint64_t size_bytes, std::shared_ptr<SharedUsage> shared,
+               size_t part_index, Callback<std::string> log_warning);
+
+  // This part's bytes, and the other parts' claims.
+  [[nodiscard]] uint64_t get_total_general_bytes() const {
+    return general_bytes_ + shared_->claimed_bytes.load(std::memory_order_relaxed) - claimed_bytes_;
+  }
+  [[nodiscard]] uint64_t sum_parts(std::atomic<uint64_t> PartUsage::* member) const;
+  void add_general_bytes(uint64_t bytes) {
+    general_bytes_ += bytes;
+    publish_usage();
+  }
   void release_general_bytes(uint64_t bytes) {
     general_bytes_ -= bytes;
     if (waiting_count_ > 0) grant_reservations();
+    publish_usage();
   }
+  void publish_usage();
+  void set_waiting_count(uint64_t count);
   void grant_reservations();
+  void poll_other_parts();
   void evict_stalled_connections();
 
-  Logger logger_;
+  std::shared_ptr<SharedUsage> shared_;
+  PartUsage& usage_;
+  uint64_t claimed_bytes_ = 0;  // At least general_bytes_. It changes rarely.
+  Callback<std::string> log_warning_;
   uint64_t size_;
   uint64_t general_size_;
   std::array<uint64_t, kTierCount> thresholds_{};
   uint64_t general_bytes_ = 0;
-  uint64_t limited_bytes_ = 0;
   uint64_t general_request_bytes_ = 0;  // Part of general_bytes_.
-  uint64_t limited_request_bytes_ = 0;  // Part of limited_bytes_.
+  uint64_t limited_request_bytes_ = 0;  // Part of the limited share.
   uint64_t transfer_bytes_ = 0;         // Part of general_bytes_.
   uint64_t leased_bytes_ = 0;           // Part of transfer_bytes_.
   std::list<LeaseFlow*> waiting_flows_;
@@ -128,14 +195,20 @@ class MemoryBudget {
   // By tier, in the order of their arrival.
   std::array<std::list<MemoryAccount*>, kTierCount> waiting_accounts_;
   uint64_t waiting_count_ = 0;
-  uint64_t eviction_count_ = 0;
   std::unique_ptr<Timer> lease_timer_;
-  PeriodicTimer tick_timer_;
+  std::unique_ptr<Timer> poll_timer_;  // Pending while accounts wait, if there are other parts.
+  std::optional<PeriodicTimer> tick_timer_;  // Exists while there are accounts.
+  Clock& clock_;
 };
 
 // What one connection holds of a MemoryBudget, which must outlive it.
 class MemoryAccount {
  public:
+  struct TransportUsage {
+    uint64_t output_bytes = 0;
+    bool is_waiting = false;
+  };
+
   // None of the callbacks may destroy an account.
   struct Options {
     std::string peer_host;  // For the log.
@@ -145,6 +218,10 @@ class MemoryAccount {
     Callback<> on_grant;
     // Must close the connection.
     Callback<const Error&> on_eviction;
+    // Optional. Ends each update_output().
+    Callback<bool /*is_limited*/> on_update;
+    // Optional, if the connection's socket has another account. For leases and evictions.
+    std::function<TransportUsage()> get_transport_usage;
     uint64_t max_bytes = MemoryBudget::kMaxConnectionBytes;
   };
 
@@ -158,7 +235,7 @@ class MemoryAccount {
   [[nodiscard]] bool try_reserve(uint64_t bytes) {
     if (bytes <= reserved_bytes_) return true;
     if (reserved_bytes_ > 0 || is_waiting() || get_held_bytes() + bytes > options_.max_bytes ||
-        budget_.general_bytes_ > budget_.thresholds_[0]) {
+        budget_.get_total_general_bytes() > budget_.thresholds_[0]) {
       return try_reserve_in_tier(bytes);
     }
     add_reservation(bytes);
@@ -171,11 +248,11 @@ class MemoryAccount {
   [[nodiscard]] bool is_waiting() const { return requested_bytes_ > 0; }
   // True while each connection may hold its max_bytes.
   [[nodiscard]] bool has_full_allowance() const {
-    return budget_.general_bytes_ <= budget_.thresholds_[0];
+    return budget_.get_total_general_bytes() <= budget_.thresholds_[0];
   }
 
-  // These count the connection's unanswered requests, which the RequestRouter charges to the
-  // budget.
+  // These count the connection's unanswered requests, which are charged to the budget
+  // separately.
   void add_request(uint64_t bytes) { request_bytes_ += bytes; }
   // Call after the reply has been queued.
   void remove_request(uint64_t bytes) {
@@ -188,7 +265,7 @@ class MemoryAccount {
   // These charge a request to the budget until it is passed to the RequestRouter.
   void add_held_request(uint64_t bytes) {
     held_request_bytes_ += bytes;
-    budget_.general_bytes_ += bytes;
+    budget_.add_general_bytes(bytes);
   }
   void remove_held_request(uint64_t bytes) {
     held_request_bytes_ -= bytes;
@@ -212,7 +289,14 @@ class MemoryAccount {
     const uint64_t bytes = options_.get_output_bytes();
     if (bytes != output_bytes_) set_output_bytes(bytes, is_limited);
     if (is_waiting()) update_tier();
+    if (options_.on_update) options_.on_update(is_limited);
   }
+
+  [[nodiscard]] uint64_t get_request_bytes() const { return request_bytes_; }
+  [[nodiscard]] uint64_t get_transfer_bytes() const { return transfer_bytes_; }
+  // Of the front-end thread that runs the connection, or nullopt for the pool's loop.
+  [[nodiscard]] std::optional<uint8_t> get_thread_index() const { return thread_index_; }
+  void set_thread_index(std::optional<uint8_t> index) { thread_index_ = index; }
 
  private:
   friend class BufferLease;
@@ -220,13 +304,16 @@ class MemoryAccount {
 
   // True if it waits for a BufferLease, and has none.
   [[nodiscard]] bool awaits_first_lease() const;
+  [[nodiscard]] TransportUsage get_transport_usage() const {
+    return options_.get_transport_usage ? options_.get_transport_usage() : TransportUsage();
+  }
   [[nodiscard]] uint64_t get_held_bytes() const { return request_bytes_ + output_bytes_; }
   [[nodiscard]] uint64_t get_general_bytes() const {
     return reserved_bytes_ + transfer_bytes_ + output_bytes_ - limited_output_bytes_;
   }
   void add_reservation(uint64_t bytes) {
     reserved_bytes_ = bytes;
-    budget_.general_bytes_ += bytes;
+    budget_.add_general_bytes(bytes);
     progress_bytes_ += bytes;
   }
   bool try_reserve_in_tier(uint64_t bytes);
@@ -255,6 +342,7 @@ class MemoryAccount {
   uint64_t progress_bytes_ = 0;  // Reserved or sent since stall_timer_ started.
   InactivityTimer stall_timer_;
   bool is_evicted_ = false;
+  std::optional<uint8_t> thread_index_;
 };
 
 }  // namespace pairstore

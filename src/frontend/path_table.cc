@@ -78,10 +78,9 @@ void PathTable::update_host_names(const PoolState& state) {
   const uint64_t version = state.get_metadata_version();
   if (std::exchange(state_version_, version) == version) return;
   credentials_by_alias_.clear();
-  for (const auto& [name, host] : state.get_access().get_hosts().get_records()) {
-    if (!has_credential_aliases(host)) continue;
-    for (const CredentialId alias : list_valid_credentials(host)) {
-      credentials_by_alias_[alias] = host.credential_id();
+  for (const auto& [name, host] : state.get_access().get_hosts().get_aliased_records()) {
+    for (const CredentialId alias : list_valid_credentials(*host)) {
+      credentials_by_alias_[alias] = host->credential_id();
     }
   }
   for (auto& [key, client] : clients_) {

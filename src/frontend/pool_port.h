@@ -15,6 +15,7 @@
 namespace pairstore {
 
 class HostTable;
+struct WriteParameters;
 
 // Returns an error if the request is malformed, whatever the pool's state.
 Status validate_host_request(const HostRequest& request, ByteSpan payload);
@@ -39,11 +40,19 @@ class RequestChannel {
   virtual bool submit_request(const HostRequest& request, RequestPayload payload) = 0;
   // Requests that the pool has not admitted yet fail with kCancelled. Later ones are unaffected.
   virtual void cancel_requests() = 0;
+
+  // The RequestContext::connection_id of its requests.
+  [[nodiscard]] virtual uint64_t get_id() const = 0;
+  // These apply to later requests. See RequestContext.
+  virtual void set_credential_id(CredentialId credential_id) = 0;
+  virtual void set_thread_index(std::optional<uint8_t> thread_index) = 0;
 };
 
 enum class HostKind : uint8_t {
-  kNative,  // Numbers its requests, resends them, and waits without a timeout.
-  kStock,   // Has command timeouts. Its PoolSession sends no request twice.
+  // Numbers its requests, resends them, and waits without a timeout. Its front end charges them to
+  // the memory budget.
+  kNative,
+  kStock,  // Has command timeouts. Its PoolSession sends no request twice.
 };
 
 class PoolPort {
@@ -55,6 +64,9 @@ class PoolPort {
                                                        HostKind host_kind,
                                                        RequestChannel::ReplyCallback on_reply) = 0;
   virtual MemoryBudget& get_memory_budget() = 0;
+  // For a WritePreparer. Returns the same object until it changes, and null unless this controller
+  // is the owner.
+  virtual const std::shared_ptr<const WriteParameters>& get_write_parameters() = 0;
 
   // False for an isolated owner.
   [[nodiscard]] virtual bool is_serving() const = 0;
@@ -70,7 +82,7 @@ class PoolPort {
   // As of the partner's last heartbeat. False if it is down or silent.
   [[nodiscard]] virtual bool is_partner_serving() const = 0;
   // As of the last mailbox record that this controller has seen.
-  [[nodiscard]] virtual bool has_feature_level(FeatureLevel level) const = 0;
+  [[nodiscard]] virtual bool has_feature(Feature feature) const = 0;
   // Returns the same object until hosts, volumes or mappings may have changed. Returns null unless
   // this controller is the pool's owner or its in_sync partner.
   [[nodiscard]] virtual const std::shared_ptr<const AccessView>& get_access_view() = 0;

@@ -142,7 +142,7 @@ void PoolSession::confirm_partner_path() {
   const bool is_same_boot = path.boot_id == options_.identity->boot_id;
   if (is_same_boot) path.logout_id = 0;
   if (path.boot_id == 0 || path == confirmed_partner_path_ ||
-      (!is_same_boot && !options_.port.has_feature_level(kFourthFeatureLevel))) {
+      (!is_same_boot && !options_.port.has_feature(Feature::kStrictFences))) {
     return;
   }
   confirmed_partner_path_ = path;
@@ -183,7 +183,9 @@ void PoolSession::submit_request(HostRequest request, RequestPayload payload,
 void PoolSession::send_request(HostRequest request, RequestPayload payload,
                                MemoryAccount* account) {
   request.client_id = client_id_;
-  if (get_channel(account).submit_request(request, std::move(payload)) && account != nullptr) {
+  RequestChannel& channel = get_channel(account);
+  if (account != nullptr) channel.set_thread_index(account->get_thread_index());
+  if (channel.submit_request(request, std::move(payload)) && account != nullptr) {
     pending_requests_.at(request.sequence_number).is_limited = true;
     account->remove_request(get_request_bytes(request));
   }

@@ -50,14 +50,15 @@ class RequestRouter::Channel final : public RequestChannel {
         is_from_stock_host
             ? budget.has_limited_space(bytes)
             : (request.flags & kAcceptsDeferralFlag) != 0 || budget.has_general_space();
-    if (has_reply) budget.add_request(bytes);
+    if (has_reply && is_from_stock_host) budget.add_request(bytes);
     const bool is_exempt =
         router_.server_->handle_request({.connection_id = id_,
                                          .request = request,
                                          .arrival_time = router_.clock_.get_wake_time(),
                                          .credential_id = principal_.credential_id,
                                          .is_from_stock_host = is_from_stock_host,
-                                         .can_wait_for_limit = can_wait_for_limit},
+                                         .can_wait_for_limit = can_wait_for_limit,
+                                         .thread_index = thread_index_},
                                         std::move(payload));
     if (is_exempt) budget.move_request_to_limited_share(bytes);
     return is_exempt;
@@ -66,6 +67,14 @@ class RequestRouter::Channel final : public RequestChannel {
   void cancel_requests() override {
     has_cancelled_ = true;
     if (router_.is_owner()) router_.server_->cancel_requests(id_);
+  }
+
+  [[nodiscard]] uint64_t get_id() const override { return id_; }
+  void set_credential_id(CredentialId credential_id) override {
+    principal_.credential_id = credential_id;
+  }
+  void set_thread_index(std::optional<uint8_t> thread_index) override {
+    thread_index_ = thread_index;
   }
 
   void deliver_reply(const RequestContext& context, const Result<ByteSpan>& result,
@@ -101,9 +110,11 @@ class RequestRouter::Channel final : public RequestChannel {
                 0);
       return;
     }
-    const auto send_reply = [&router = router_, id = id_, request] {
+    const auto send_reply = [&router = router_, id = id_, request,
+                             stop_count = router_.serving_stop_count_] {
       const auto entry = router.channels_.find(id);
-      if (entry != router.channels_.end()) entry->second->on_reply_(request, ByteSpan(), 0);
+      if (entry == router.channels_.end() || stop_count != router.serving_stop_count_) return;
+      entry->second->on_reply_(request, ByteSpan(), 0);
     };
     const auto task_set_request = consume_struct<TaskSetRequest>(payload).value();
     for (FrontEnd* front_end : router_.front_ends_) {
@@ -120,6 +131,7 @@ class RequestRouter::Channel final : public RequestChannel {
   Principal principal_;
   HostKind host_kind_;
   ReplyCallback on_reply_;
+  std::optional<uint8_t> thread_index_;
   bool has_cancelled_ = false;
 };
 
@@ -140,6 +152,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, size_t contr
         record_logins();
         exchange_delivery_reports();
         deliver_events();
+        callbacks_.on_tick(is_owner() ? state_ : nullptr);
       }) {}
 
 void RequestRouter::update_paths() {
@@ -336,12 +349,14 @@ void RequestRouter::start_serving(PoolServer& server,
                                   const proto::OwnerAnnouncement& announcement) {
   server_ = &server;
   server.set_unit_reservation_query(std::bind_front(&RequestRouter::is_unit_reserved, this));
+  server.set_copy_job_executor(callbacks_.execute_copy_job);
   publish_target_uuid();
   for (FrontEnd* front_end : front_ends_) front_end->handle_serving_start(announcement);
 }
 
 void RequestRouter::stop_serving(bool is_handover) {
   server_ = nullptr;
+  ++serving_stop_count_;
   is_isolated_ = false;
   isolation_timer_.record_activity();
   budget_.drop_requests();
@@ -352,6 +367,21 @@ void RequestRouter::stop_serving(bool is_handover) {
 
 void RequestRouter::set_offline_reason(const std::string& reason) {
   for (FrontEnd* front_end : front_ends_) front_end->handle_offline_reason(reason);
+}
+
+ThreadReplySink* RequestRouter::find_thread_sink(size_t thread_index) {
+  for (FrontEnd* front_end : front_ends_) {
+    if (ThreadReplySink* sink = front_end->find_thread_sink(thread_index)) {
+      threaded_front_end_ = front_end;
+      return sink;
+    }
+  }
+  return nullptr;
+}
+
+void RequestRouter::record_thread_reply(const RequestContext& context) {
+  callbacks_.on_reply(context, /*is_error=*/false);
+  threaded_front_end_->record_thread_reply(context.connection_id, context.request);
 }
 
 void RequestRouter::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
@@ -365,6 +395,7 @@ void RequestRouter::send_reply(const RequestContext& context, const Result<ByteS
   }
   const auto entry = channels_.find(context.connection_id);
   if (entry != channels_.end()) entry->second->deliver_reply(context, result, committed_lsn);
+  if (!context.is_from_stock_host) return;
   // Only now, because the reply's bytes have passed to the connection's output.
   const uint64_t bytes = get_request_bytes(context.request);
   context.is_exempt_from_flow_control ? budget_.remove_limited_request(bytes)

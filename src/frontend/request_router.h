@@ -11,7 +11,7 @@
 namespace pairstore {
 
 // Connects the front ends of all protocols to one pool. It routes requests and replies, charges
-// them to the memory budget, audits refusals and tracks paths.
+// those of stock hosts to the memory budget, audits refusals and tracks paths.
 class RequestRouter final : public PoolPort, public HostFrontEnd {
  public:
   struct Callbacks {
@@ -20,6 +20,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     std::function<const proto::PeerStatus*()> find_partner_status;
     std::function<bool()> has_shelf_majority;
     std::function<const proto::MailboxRecord&()> get_record;
+    // Gets null unless this controller is the owner.
+    Callback<const PoolState*> on_tick = [](const PoolState*) {};
+    CopyJobExecutor execute_copy_job;
   };
 
   RequestRouter(Clock& clock, const PoolLocator& pool, size_t controller_index,
@@ -38,6 +41,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   std::unique_ptr<RequestChannel> open_channel(const Principal& principal, HostKind host_kind,
                                                RequestChannel::ReplyCallback on_reply) override;
   MemoryBudget& get_memory_budget() override { return budget_; }
+  const std::shared_ptr<const WriteParameters>& get_write_parameters() override {
+    return is_owner() ? server_->get_write_parameters() : no_write_parameters_;
+  }
   [[nodiscard]] bool is_serving() const override { return is_owner() && !is_isolated_; }
   [[nodiscard]] bool is_isolated() const override { return is_isolated_; }
   [[nodiscard]] bool is_view_current() const override {
@@ -51,8 +57,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     const proto::PeerStatus* partner = callbacks_.find_partner_status();
     return partner != nullptr && partner->role() == proto::PeerStatus::ROLE_SERVING;
   }
-  [[nodiscard]] bool has_feature_level(FeatureLevel level) const override {
-    return get_feature_level(callbacks_.get_record()) >= level;
+  [[nodiscard]] bool has_feature(Feature feature) const override {
+    return supports_feature(callbacks_.get_record(), feature);
   }
   [[nodiscard]] const std::shared_ptr<const AccessView>& get_access_view() override;
   [[nodiscard]] std::optional<Uuid> find_target_uuid(size_t pool_index) const override {
@@ -96,6 +102,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   [[nodiscard]] const PathTable& get_paths() const override { return paths_; }
   void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                   Lsn committed_lsn) override;
+  void record_thread_reply(const RequestContext& context) override;
+  ThreadReplySink* find_thread_sink(size_t thread_index) override;
 
  private:
   class Channel;
@@ -121,6 +129,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   absl::flat_hash_map<uint64_t, Channel*> channels_;  // By RequestContext::connection_id.
   uint64_t last_channel_id_ = 0;
   PoolServer* server_ = nullptr;
+  uint64_t serving_stop_count_ = 0;
+  std::shared_ptr<const WriteParameters> no_write_parameters_;
+  FrontEnd* threaded_front_end_ = nullptr;  // The one that has ThreadReplySinks.
   InactivityTimer isolation_timer_;
   bool is_isolated_ = false;
   TimePoint last_tick_time_ = clock_.get_time();

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/handover.h"
+#include "ha/recovery/local_log_recovery.h"
 #include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
@@ -21,6 +22,10 @@ Logger make_pool_logger(const Coordinator::Options& options) {
 Coordinator::Coordinator(const Options& options)
     : logger_(make_pool_logger(options)),
       replica_(options.journal, options.pool),
+      log_threads_(options.runtime, options.journal.get_ring().get_capacity(),
+                   options.pool.get_settings().threads.mode == ThreadMode::kAlways),
+      local_log_(options.runtime, get_local_log_path(options.pool, options.controller_index),
+                 options.journal.get_ring(), log_threads_, logger_.make_event_logger("mirror")),
       shelves_(
           connect_to_shelves(options.runtime, options.pool, logger_.make_event_logger("shelf"))),
       partner_(options.runtime, options.link_network, options.pool, 1 - options.controller_index,
@@ -45,14 +50,22 @@ Coordinator::Coordinator(const Options& options)
                      return is_serving() &&
                             ownership_->get_replicator().is_waiting_for_mirror(offset);
                    },
+               .is_uncommitted =
+                   [this](uint64_t offset) {
+                     return is_serving() && replica_.committed.offset < offset;
+                   },
+               .speed = options.speed,
                .running_probe_count = options.running_probe_count}),
       node_{.runtime = options.runtime,
             .pool = options.pool,
             .controller_index = options.controller_index,
             .incarnation = options.incarnation,
-            .master_key = options.master_key,
+            .master_keys = options.master_keys,
             .logger = logger_,
             .replica = replica_,
+            .log_threads = log_threads_,
+            .log_thread_shelves = log_thread_shelves_,
+            .local_log = local_log_,
             .shelves = shelves_,
             .store_worker = options.store_worker,
             .partner = partner_,
@@ -64,7 +77,20 @@ Coordinator::Coordinator(const Options& options)
       condition_(options.runtime),
       commit_timer_(options.runtime, options.pool.get_settings().detection.heartbeat_interval,
                     [this] { update_commit_time(); }),
-      task_(run_roles()) {}
+      task_(run_roles()) {
+  // Without a mailbox record, only a new journal shows that the pool may be new.
+  if (node_.get_settings().journal.uses_local_logs(replica_.journal.get_pool_uuid().is_nil())) {
+    local_log_.allocate_file();
+  }
+}
+
+Status Coordinator::start_log_threads(size_t thread_count) {
+  const Status status = log_threads_.start_threads(thread_count);
+  if (WorkerLoop* thread = log_threads_.find_log_thread()) {
+    log_thread_shelves_ = std::make_unique<LogThreadShelves>(*thread, node_.pool);
+  }
+  return status;
+}
 
 void Coordinator::add_mirror_connection(std::unique_ptr<Connection> connection) {
   standby_.add_mirror_connection(std::move(connection));
@@ -220,7 +246,10 @@ void Coordinator::discard_outdated_replica(const proto::MailboxRecord& record) {
     ring.truncate_suffix(committed);
     ring.erase_next_header();
   }
-  if (replica_.is_outdated) replica_.journal.revoke_journal_id(node_.runtime);
+  if (replica_.is_outdated) {
+    replica_.journal.revoke_journal_id(node_.runtime);
+    local_log_.revoke_id();
+  }
   replica_.is_indexed = replica_.is_outdated = replica_.is_unverified = false;
   hosts_.set_pool_state(nullptr);
 }
@@ -250,12 +279,13 @@ proto::PeerStatus Coordinator::get_peer_status() const {
   }
   status.set_has_mailbox(standby_.get_mailbox_status().has_value());
   status.set_can_take_pool(standby_.get_readiness().has_value());
+  status.set_lacks_mirrored_records(!check_mirrored_records(node_, get_record()));
   status.set_is_journal_indexed(replica_.is_indexed);
   status.set_is_journal_committed(replica_.is_indexed &&
                                   replica_.committed == replica_.get_ring().get_head());
   status.set_is_giveback_manual(planned_takeover_epoch_ == get_record().epoch());
   *status.mutable_journal_head() = encode_position(replica_.get_ring().get_head());
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < shelves_.size(); ++index) {
     status.add_reachable_disks(get_reachable_disks(standby_.get_reader().get_shelf_state(index)));
   }
   return status;

@@ -17,11 +17,12 @@ class Coordinator {
     PoolLocator pool;
     size_t controller_index;
     uint64_t incarnation;
-    std::string master_key;
+    MasterKeys master_keys;
     JournalRegion& journal;
     StoreWorker& store_worker;
     HostFrontEnd& hosts;
     EventSink& events;
+    std::shared_ptr<SharedSpeedState> speed;
     std::shared_ptr<std::atomic<size_t>> running_probe_count;
   };
 
@@ -29,6 +30,9 @@ class Coordinator {
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
   ~Coordinator() = default;
+
+  // Call before control returns to the event loop.
+  Status start_log_threads(size_t thread_count);
 
   [[nodiscard]] PartnerMonitor& get_partner() { return partner_; }
   // The newest record that this controller has read or written.
@@ -51,6 +55,9 @@ class Coordinator {
   void drop_mirror();
   Task<Status> disable_automatic_giveback();
   Task<Status> test_alert();
+  Task<Status> record_revocations(const proto::AdminRequest::RecordRevocations& request);
+  Task<Status> rewrap_key(const proto::AdminRequest::RewrapKey& request);
+  [[nodiscard]] MasterKeys& get_master_keys() { return node_.master_keys; }
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;
   // Requires that get_disk_manager() succeeds.
@@ -72,6 +79,9 @@ class Coordinator {
   Task<> run_roles();
   // Gives up the damaged journal ranges that have no reachable copy. Requires is_serving().
   Task<Result<TakeoverResult>> discard_damaged_ranges();
+  // Waits until the current mailbox record has a majority, or with needs_every_shelf, all three
+  // shelves. Requires is_serving().
+  Task<Status> confirm_record(bool needs_every_shelf);
   Task<TakeoverRequest> stand_by();
   std::optional<TakeoverRequest> decide_operator_takeover();
   Task<> own_pool(const TakeoverRequest& request);
@@ -87,6 +97,9 @@ class Coordinator {
 
   Logger logger_;
   Replica replica_;
+  LogThreads log_threads_;
+  std::unique_ptr<LogThreadShelves> log_thread_shelves_;
+  LocalLog local_log_;
   JournalReadService journal_reads_{replica_.get_ring()};
   ShelfClients shelves_;
   PartnerMonitor partner_;

@@ -16,9 +16,26 @@ constexpr uint32_t kMaxIdOffset = 1U << 31U;
 
 proto::PoolStatus::ShelfState get_shelf_state(const ShelfReservation& reservation,
                                               size_t shelf_index) {
-  if (reservation.is_voting(shelf_index)) return proto::PoolStatus::SHELF_STATE_UP;
-  return reservation.get_shelf_state(shelf_index) ? proto::PoolStatus::SHELF_STATE_REPAIRING
-                                                  : proto::PoolStatus::SHELF_STATE_DOWN;
+  if (!reservation.get_shelf_state(shelf_index)) return proto::PoolStatus::SHELF_STATE_DOWN;
+  return reservation.is_voting(shelf_index) || shelf_index >= kQuorumShelfCount
+             ? proto::PoolStatus::SHELF_STATE_UP
+             : proto::PoolStatus::SHELF_STATE_REPAIRING;
+}
+
+void add_shelf_state(proto::PoolStatus& status, const stripes::ShelfMask& used_shelves,
+                     proto::PoolStatus::ShelfState state) {
+  const size_t shelf_index = status.shelves_size();
+  const bool is_used = shelf_index < kQuorumShelfCount || used_shelves[shelf_index];
+  status.add_shelves(is_used ? state : proto::PoolStatus::SHELF_STATE_UNUSED);
+}
+
+bool is_shelf_complete(Ownership& ownership, size_t shelf_index) {
+  Mailbox& mailbox = ownership.get_mailbox();
+  if (shelf_index >= kQuorumShelfCount) {
+    return mailbox.get_reservation().get_shelf_state(shelf_index).has_value();
+  }
+  return mailbox.is_shelf_complete(shelf_index) &&
+         !ownership.get_replicator().has_log_write_error(shelf_index);
 }
 
 proto::PoolStatus::ShelfContact get_shelf_contact(const ShelfClient& shelf, Duration timeout) {
@@ -72,22 +89,25 @@ proto::PoolStatus Coordinator::get_status() const {
     status.add_shelf_contacts(
         get_shelf_contact(*shelf, node_.get_settings().detection.shelf_timeout));
   }
+  const stripes::ShelfMask used_shelves = get_used_shelves(node_.pool, get_record());
   if (!is_serving()) {
     status.set_is_awaiting_creation(standby_.get_mailbox_status() && get_record().epoch() == 0);
     status.set_takeover_obstacle(standby_.describe_obstacle());
     if (const Status& readiness = standby_.get_takeover_status(); !readiness) {
       status.set_takeover_obstacle_code(std::to_underlying(readiness.error().code));
     }
-    for (size_t index = 0; index < kShelfCount; ++index) {
-      status.add_shelves(standby_.get_reader().get_shelf_state(index)
-                             ? proto::PoolStatus::SHELF_STATE_UP
-                             : proto::PoolStatus::SHELF_STATE_DOWN);
+    for (size_t index = 0; index < shelves_.size(); ++index) {
+      add_shelf_state(status, used_shelves,
+                      standby_.get_reader().get_shelf_state(index)
+                          ? proto::PoolStatus::SHELF_STATE_UP
+                          : proto::PoolStatus::SHELF_STATE_DOWN);
     }
     return status;
   }
 
   status.set_is_serving(true);
   status.set_mirror_obstacle(ownership_->get_replicator().get_mirror_obstacle());
+  status.set_local_log_obstacle(ownership_->get_replicator().get_local_log_obstacle());
   // An operator relies on in_sync, so it is shown only once it has a majority.
   if (get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC && !ownership_->is_in_sync()) {
     status.mutable_record()->set_mirror_state(proto::MIRROR_STATE_RESYNCING);
@@ -101,6 +121,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_provisioned_sector_count(
       node_.replica.state.get_catalog().count_provisioned_sectors());
   *status.mutable_space() = ownership_->get_server().describe_space();
+  *status.mutable_protection() = ownership_->get_server().describe_protection();
   for (const std::string& name : ownership_->get_server().list_yielding_volumes()) {
     status.add_yielding_volume_names(name);
   }
@@ -115,15 +136,14 @@ proto::PoolStatus Coordinator::get_status() const {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();
   }
   const Replicator& replicator = ownership_->get_replicator();
-  const auto is_shelf_complete = [&](size_t index) {
-    return ownership_->get_mailbox().is_shelf_complete(index) &&
-           !replicator.has_log_write_error(index);
-  };
-  status.set_degraded_bytes(add_pending_repairs(*status.mutable_redundancy(), usage.degraded_bytes,
-                                                usage.used_bytes, is_shelf_complete));
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    status.add_shelves(get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
-    if (replicator.has_log_write_error(index) && shelves_[index]->get_problem().empty()) {
+  status.set_degraded_bytes(
+      add_pending_repairs(*status.mutable_redundancy(), usage.degraded_bytes, usage.used_bytes,
+                          std::bind_front(is_shelf_complete, std::ref(*ownership_))));
+  for (size_t index = 0; index < shelves_.size(); ++index) {
+    add_shelf_state(status, used_shelves,
+                    get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
+    if (index < kQuorumShelfCount && replicator.has_log_write_error(index) &&
+        shelves_[index]->get_problem().empty()) {
       status.set_shelf_problems(
           static_cast<int>(index),
           fmt::format("writes to the log disk of {} fail; replace it", node_.pool.get_pool().name));
@@ -175,6 +195,11 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
       .accept_data_loss = options.accept_data_loss(),
       .may_omit_absent_nodes = options.from_disk_log() || options.accept_data_loss()};
   operator_takeover_ = takeover;
+  // A repeated automatic attempt can take seconds to find the same gap again.
+  if (ownership_ && options.accept_data_loss() && standby_.has_found_gap()) {
+    ownership_->end_epoch({.code = ErrorCode::kUnavailable,
+                           .message = "an operator's takeover replaces this attempt"});
+  }
   notify_change();
   co_await condition_.wait_until(
       [&] { return takeover->result.has_value(); },
@@ -243,15 +268,9 @@ Task<Status> Coordinator::disable_automatic_giveback() {
   if (!is_serving()) {
     co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
   }
-  Mailbox& mailbox = ownership_->get_mailbox();
-  const Epoch epoch = ownership_->get_epoch();
-  mailbox.update_record([](proto::MailboxRecord& record) { record.set_is_giveback_manual(true); });
-  const uint64_t version = mailbox.get_record().version();
-  while (is_serving() && ownership_->get_epoch() == epoch) {
-    if (mailbox.is_durable(version)) co_return Status();
-    co_await condition_.wait(node_.get_settings().detection.heartbeat_interval);
-  }
-  co_return make_error(ErrorCode::kNotOwner, "{} has stopped serving the pool", node_.get_name());
+  ownership_->get_mailbox().update_record(
+      [](proto::MailboxRecord& record) { record.set_is_giveback_manual(true); });
+  co_return co_await confirm_record(/*needs_every_shelf=*/false);
 }
 
 Task<Status> Coordinator::test_alert() {

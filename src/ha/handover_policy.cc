@@ -28,6 +28,15 @@ uint64_t get_reachable_disks(const std::optional<proto::ShelfState>& state) {
   return mask;
 }
 
+Duration HandoverPolicy::ConditionTimer::update(bool condition, const NodeContext& node) {
+  const TimePoint now = node.runtime.get_time();
+  const Settings& settings = node.get_settings();
+  const bool has_hung = now - std::exchange(update_time_, now) >
+                        settings.detection.heartbeat_interval + settings.watchdog.hang_timeout;
+  if (!std::exchange(is_active_, condition) || !condition || has_hung) start_time_ = now;
+  return now - start_time_;
+}
+
 void HandoverPolicy::handle_serving_start() {
   without_veto_ = without_hosts_ = without_shelves_ = with_stalled_host_ = ConditionTimer();
   if (const auto giveback_time = std::exchange(last_giveback_time_, std::nullopt)) {
@@ -95,7 +104,7 @@ Status HandoverPolicy::check_partner(Ownership& ownership) const {
   const ShelfReservation& reservation = ownership.get_mailbox().get_reservation();
   size_t shelf_index = 0;
   for (const uint64_t partner_disks : partner->reachable_disks()) {
-    if (shelf_index == kShelfCount) break;
+    if (shelf_index == node_.shelves.size()) break;
     if ((get_reachable_disks(reservation.get_shelf_state(shelf_index)) & ~partner_disks) != 0) {
       record_probe("handover.disk_veto");
       return make_error(ErrorCode::kUnavailable, "{} cannot reach every disk of {}", partner_name,
@@ -111,22 +120,21 @@ Status HandoverPolicy::check_partner(Ownership& ownership) const {
 
 std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& ownership) {
   const Settings& settings = node_.get_settings();
-  const TimePoint now = node_.runtime.get_time();
   const PathTable& paths = hosts_.get_paths();
   const bool is_partner_ready = check_partner(ownership).has_value();
   // Hosts come and go, and each has one path at first, so they do not restart the stable period.
   const Duration stable_duration =
-      without_veto_.update(is_partner_ready && !node_.health.is_partner_impaired(), now);
+      without_veto_.update(is_partner_ready && !node_.health.is_partner_impaired(), node_);
   const bool is_allowed = is_partner_ready && check_host_paths();
   const Duration cut_off_duration =
-      without_hosts_.update(is_allowed && paths.are_all_hosts_cut_off(), now);
+      without_hosts_.update(is_allowed && paths.are_all_hosts_cut_off(), node_);
   // Just after a handover, the path table can still list a host whose disconnect allowed it.
   const std::optional<std::string> stalled_host_name = paths.find_stalled_host();
   // A refresh passes through the partner's table, its heartbeat and this controller's table.
   const Duration stall_threshold =
       settings.detection.peer_timeout + 3 * settings.detection.heartbeat_interval;
   const Duration stall_duration =
-      with_stalled_host_.update(is_partner_ready && stalled_host_name.has_value(), now);
+      with_stalled_host_.update(is_partner_ready && stalled_host_name.has_value(), node_);
   if (!is_allowed) return std::nullopt;
   if (!node_.health.get_journal_failure().empty()) {
     record_probe("handover.journal_failed");
@@ -155,7 +163,7 @@ bool HandoverPolicy::should_abandon_pool(Ownership& ownership) {
   const bool only_partner_has_quorum =
       !ownership.get_mailbox().get_reservation().has_voting_majority() && partner != nullptr &&
       partner->can_take_pool();
-  return without_shelves_.update(only_partner_has_quorum, node_.runtime.get_time()) >
+  return without_shelves_.update(only_partner_has_quorum, node_) >
          node_.partner.get_running_owner_timeout();
 }
 

@@ -34,18 +34,16 @@ class HandoverPolicy {
   // A handover discards the running checkpoint. Fails if hosts would then wait for journal space.
   [[nodiscard]] Status check_checkpoint(Ownership& ownership) const;
 
-  // Tracks for how long a condition has held without interruption.
+  // Tracks for how long a condition has held without interruption. A hang of this process is one,
+  // because the condition was not observed then and may be its consequence.
   class ConditionTimer {
    public:
-    Duration update(bool condition, TimePoint now) {
-      if (!condition || !is_active_) start_time_ = now;
-      is_active_ = condition;
-      return now - start_time_;
-    }
+    Duration update(bool condition, const NodeContext& node);
 
    private:
     bool is_active_ = false;
     TimePoint start_time_;
+    TimePoint update_time_;
   };
 
   const NodeContext& node_;

@@ -8,6 +8,7 @@
 #include "ha/ownership_record.h"
 #include "ha/recovery/chain_merge.h"
 #include "ha/recovery/journal_confirmation.h"
+#include "ha/recovery/local_log_recovery.h"
 #include "ha/recovery/log_tail.h"
 #include "ha/recovery/record_evidence.h"
 #include "ha/recovery/record_splice.h"
@@ -48,15 +49,16 @@ bool try_copy_next_record(JournalRing& ring, uint64_t begin_offset, ByteSpan byt
   return record_size <= rest.size() && ring.try_append_copy(rest.first(record_size));
 }
 
-// Repairs as many records as one read of the partner's journal covers, and returns their number.
-Task<size_t> copy_records_from_partner(const NodeContext& node) {
+// Copies as many records up to end as one read of the partner's journal covers, and returns their
+// number.
+Task<size_t> copy_records_from_partner(const NodeContext& node, JournalPosition end) {
   JournalRing& ring = node.replica.get_ring();
   const uint64_t offset = ring.get_head().offset;
   const uint64_t size = ring.get_contiguous_bytes(offset, offset + kMaxJournalReadSize).size();
   const Result<Bytes> bytes =
       co_await read_partner_journal(node.runtime, node.get_settings(), node.partner, offset, size);
   size_t record_count = 0;
-  while (bytes && !has_acknowledged_records(node) && try_copy_next_record(ring, offset, *bytes)) {
+  while (bytes && ring.get_head() < end && try_copy_next_record(ring, offset, *bytes)) {
     ++record_count;
     co_await scan_from_head(node.runtime, ring);
   }
@@ -174,7 +176,7 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
   const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
   while (!has_acknowledged_records(node)) {
     const Lsn damaged_lsn = ring.get_head().lsn + 1;
-    const size_t repaired_count = co_await copy_records_from_partner(node);
+    const size_t repaired_count = co_await copy_records_from_partner(node, acknowledged);
     if (repaired_count == 0) {
       record_probe("recovery.journal_damaged");
       co_return make_error(ErrorCode::kDataLoss,
@@ -189,12 +191,20 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
     node.logger.log_warning("repaired journal record {} and {} later ones from the journal of {}",
                             damaged_lsn, repaired_count - 1, node.get_partner_name());
   }
+  // Only the longer of two local logs shows that the other has not lost a committed record.
+  const JournalPosition partner_end =
+      find_partner_position(node, record).value_or(JournalPosition());
+  while (ring.get_head() < partner_end) {
+    const size_t copied_count = co_await copy_records_from_partner(node, partner_end);
+    if (copied_count == 0) break;
+    record_probe("local_log.extended_from_partner");
+  }
   co_return Status();
 }
 
 Task<bool> try_skip_damaged_write(const NodeContext& node, const proto::MailboxRecord& record) {
   JournalRing& ring = node.replica.get_ring();
-  if (get_feature_level(record) < kFourthFeatureLevel || node.replica.is_indexed) co_return false;
+  if (!supports_feature(record, Feature::kLostWrites) || node.replica.is_indexed) co_return false;
   const JournalCopy copy(ring);
   const std::optional<RecordHeader> header = find_next_write_header(copy, ring.get_head());
   const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();

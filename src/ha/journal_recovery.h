@@ -22,7 +22,7 @@ Status check_journal_reaches_checkpoint(const NodeContext& node,
 
 // Extends the replica's scanned ring over damaged records, with their copies in the partner's
 // journal. Fails with kDataLoss if it still ends before a record that this journal has
-// acknowledged.
+// acknowledged. With local logs, also copies the records that only the partner has.
 Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record);
 
 // For an accepted data loss. If the replica's ring ends at an acknowledged write with a damaged

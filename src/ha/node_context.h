@@ -2,7 +2,10 @@
 
 #include "ha/detection/health_monitor.h"
 #include "ha/detection/partner_monitor.h"
+#include "ha/mirror/log_request_sender.h"
 #include "ha/replica.h"
+#include "journal/local_log.h"
+#include "pool/encryption/pool_key.h"
 #include "store/worker/store_worker.h"
 
 namespace pairstore {
@@ -13,9 +16,12 @@ struct NodeContext {
   PoolLocator pool;
   size_t controller_index;
   uint64_t incarnation;
-  std::string master_key;
+  MasterKeys master_keys;
   Logger logger;
   Replica& replica;
+  LogThreads& log_threads;
+  const std::unique_ptr<LogThreadShelves>& log_thread_shelves;  // Null without a log thread.
+  LocalLog& local_log;
   ShelfClients& shelves;
   StoreWorker& store_worker;
   PartnerMonitor& partner;
@@ -37,6 +43,12 @@ struct NodeContext {
                       "all three shelves are empty; if the pool has existed, mount the nodes' "
                       "directories and restart them; if it is new, run `pairstore pool create {}`",
                       pool.get_pool().name);
+  }
+  // True if journal.log selects the local logs for the pool of record.
+  [[nodiscard]] bool uses_local_logs(const proto::MailboxRecord& record) const {
+    return get_settings().journal.uses_local_logs(
+        record.prefers_local_logs() &&
+        (!local_log.is_in_memory() || record.has_shelves_in_memory()));
   }
   [[nodiscard]] bool is_home_owner() const {
     return controller_index == pool.get_pool().home_owner_index;

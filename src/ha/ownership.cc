@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "ha/spare_space_request.h"
 #include "pool/moves/import_suspension.h"
@@ -26,19 +25,25 @@ Task<> store_result(Task<Status> task, std::optional<Status>& result, Condition&
   condition.notify_all();
 }
 
+// Returns the latest time that the clocks of a majority had reached at their reservation.
+Duration get_shelf_unix_time(const ShelfStates& shelves) {
+  std::array<uint64_t, kQuorumShelfCount> times{};
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (const auto& state = shelves[index]) {
+      times[index] = std::clamp<int64_t>(state->unix_seconds(), 0, UINT32_MAX);
+    }
+  }
+  return std::chrono::seconds(get_majority_value(times));
+}
+
 }  // namespace
 
 Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
                                             const proto::MailboxRecord& record) {
   if (record.wrapped_pool_key().empty()) return std::nullopt;
-  const Result<PoolKey> key = unwrap_pool_key(record.wrapped_pool_key(), node.master_key);
+  const Result<PoolKey> key = node.master_keys.unwrap_key(record.wrapped_pool_key());
   if (!key) return forward_error(key);
   return *key;
-}
-
-size_t count_working_data_disks(const proto::ShelfState& shelf) {
-  return std::ranges::count_if(shelf.disks() | std::views::drop(kFirstDataDiskIndex),
-                               [](const proto::DiskInfo& disk) { return disk.failure().empty(); });
 }
 
 Ownership::Ownership(const NodeContext& node, Callback<> on_end)
@@ -56,7 +61,7 @@ Ownership::~Ownership() {
 
 ShelfStates Ownership::get_shelf_states() {
   ShelfStates shelves;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     shelves[index] = mailbox_.get_reservation().get_shelf_state(index);
   }
   return shelves;
@@ -93,15 +98,15 @@ Task<Status> Ownership::limit_wait_for_disks(Task<Status> task, Duration timeout
 
 // A shelf counts as unavailable if one of its data disks has failed, or is not the checkpoint's.
 std::vector<std::string> Ownership::list_unavailable_shelves() {
-  const auto records = stripes::extract_array_state(mailbox_.get_record().store_root()).disks;
-  std::bitset<kShelfCount> changed_shelves;
-  for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
-    const DiskAddress address = stripes::get_disk_address(disk_index);
-    const DiskState state = mailbox_.get_reservation().get_disk_state(address);
-    if (!records[disk_index].is_original(state)) changed_shelves.set(address.shelf_index);
+  stripes::ShelfMask changed_shelves;
+  for (const auto& disk : stripes::extract_array_state(mailbox_.get_record().store_root()).disks) {
+    const DiskState state = mailbox_.get_reservation().get_disk_state(disk.address);
+    if (!disk.record.is_original(state)) changed_shelves.set(disk.address.shelf_index);
   }
+  const stripes::ShelfMask used_shelves = get_used_shelves(node_.pool, mailbox_.get_record());
   std::vector<std::string> names;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < node_.shelves.size(); ++index) {
+    if (!used_shelves[index]) continue;
     const auto& state = mailbox_.get_reservation().get_shelf_state(index);
     if (!state || changed_shelves[index] ||
         std::cmp_less(kFirstDataDiskIndex + count_working_data_disks(*state),
@@ -168,6 +173,7 @@ void Ownership::start_serving(ReplySink& reply_sink, bool has_loaded_pool) {
       .replication = *replicator_,
       .reply_sink = reply_sink,
       .logger = node_.logger,
+      .shelf_unix_time = get_shelf_unix_time(get_shelf_states()),
   });
   if (!node_.get_settings().shelf.preallocate) {
     spare_space_timer_.emplace(node_.runtime, node_.get_settings().detection.shelf_timeout, [this] {
@@ -229,7 +235,7 @@ void Ownership::handle_shelf_change(size_t shelf_index) {
     request_checkpoint();
   }
   if (store_) store_->handle_disk_state_change();
-  if (replicator_) replicator_->handle_shelf_change(shelf_index);
+  if (replicator_ && shelf_index < kQuorumShelfCount) replicator_->handle_shelf_change(shelf_index);
 }
 
 void Ownership::handle_replication_progress() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ha/mailbox/data_shelves.h"
 #include "ha/mirror/journal_repairer.h"
 #include "ha/mirror/replicator.h"
 #include "ha/recovery/missing_commit.h"
@@ -11,8 +12,6 @@ namespace pairstore {
 // Returns nullopt if the pool is not encrypted.
 Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
                                             const proto::MailboxRecord& record);
-
-size_t count_working_data_disks(const proto::ShelfState& shelf);
 
 // Everything that a controller holds under one epoch of a pool. Destroying it stops all of the
 // epoch's activity, and leaves the replica consistent.

@@ -16,7 +16,7 @@ constexpr int kMaxEarlierDiskLogStartCount = 16;
 JournalPosition find_logged_end(const proto::MailboxRecord& adopted, const NewOwner& owner) {
   const JournalPosition start =
       std::max(decode_position(adopted.checkpoint()), decode_position(adopted.disk_log_start()));
-  if (get_feature_level(adopted) < kThirdFeatureLevel) return start;
+  if (!supports_feature(adopted, Feature::kLogGroups)) return start;
   // Until an owner has committed a record of its own, committed is the end of what it has adopted.
   const JournalPosition committed = decode_position(adopted.committed());
   return std::max({start, committed.epoch >= adopted.takeover_epoch() ? committed : start,
@@ -57,7 +57,7 @@ void set_disk_log(const proto::MailboxRecord& adopted, const NewOwner& owner,
   std::vector<JournalPosition> earlier_starts = list_earlier_starts(adopted, owner, log_start);
   if (std::ssize(earlier_starts) > kMaxEarlierDiskLogStartCount) {
     // Below feature level 3, a part must be on the same two disks, so the last is written again.
-    if (get_feature_level(adopted) >= kThirdFeatureLevel) {
+    if (supports_feature(adopted, Feature::kLogGroups)) {
       earlier_starts.resize(kMaxEarlierDiskLogStartCount);
     } else if (adopted.is_disk_log_complete()) {
       log_start = earlier_starts.back();
@@ -73,6 +73,15 @@ void set_disk_log(const proto::MailboxRecord& adopted, const NewOwner& owner,
   record.set_is_disk_log_complete(
       owner.is_sync_enabled &&
       (is_journal_empty || (adopted.is_disk_log_complete() && !owner.has_lost_data)));
+  if (record.is_disk_log_complete() || owner.has_lost_data) {
+    release_local_logs(record.is_disk_log_complete(), record);
+  }
+}
+
+// True if record, which is the new owner's, logs where that owner would.
+bool has_configured_log(const proto::MailboxRecord& record, const NewOwner& owner) {
+  if (!has_local_logs(record)) return record.is_disk_log_complete() == owner.is_sync_enabled;
+  return owner.uses_local_logs && names_local_log(record, owner.local_log_id);
 }
 
 void set_fallback(const proto::MailboxRecord& adopted, proto::MailboxRecord& record) {
@@ -93,6 +102,12 @@ void set_fallback(const proto::MailboxRecord& adopted, proto::MailboxRecord& rec
 
 }  // namespace
 
+void release_local_logs(bool is_complete, proto::MailboxRecord& record) {
+  record.set_is_disk_log_complete(is_complete);
+  record.clear_local_log_ids();
+  record.clear_local_log_end();
+}
+
 proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
                                            const NewOwner& owner) {
   proto::MailboxRecord record = adopted;
@@ -102,7 +117,7 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
   record.clear_excluded_log_shelf_mask();
   record.clear_adopted_epoch_ends();
   // An owner of a lower level would copy the field without updating it.
-  if (get_feature_level(adopted) >= kThirdFeatureLevel) {
+  if (supports_feature(adopted, Feature::kEpochEnds)) {
     for (const JournalPosition& end : owner.epoch_ends) {
       *record.add_adopted_epoch_ends() = encode_position(end);
     }
@@ -128,14 +143,18 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
     set_fallback(adopted, record);
   }
   const bool keeps_mirror = owner.can_keep_mirror && !owner.has_lost_data && is_head_committed &&
-                            record.is_disk_log_complete() == owner.is_sync_enabled;
+                            has_configured_log(record, owner);
+  if (has_local_logs(record) && is_in_sync(adopted) && !keeps_mirror) {
+    *record.mutable_local_log_end() = record.disk_log_start();
+  }
   record.set_mirror_state(keeps_mirror ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_STALE);
   return record;
 }
 
 JournalPosition get_first_committed_position(const proto::MailboxRecord& record,
-                                             bool is_sync_enabled) {
-  const bool must_complete_log = is_sync_enabled && !record.is_disk_log_complete();
+                                             bool is_sync_enabled, uint64_t local_log_id) {
+  const bool must_complete_log =
+      is_sync_enabled && !record.is_disk_log_complete() && !names_local_log(record, local_log_id);
   return decode_position(must_complete_log ? record.checkpoint() : record.disk_log_start());
 }
 

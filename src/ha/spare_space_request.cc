@@ -10,7 +10,7 @@ void request_spare_space(const PoolState& state, ShelfSessions& shelves) {
                               &VolumeOperation::source_id) > 0;
   };
   if (std::ranges::none_of(state.get_generations(), has_deletion)) return;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < shelves.get_shelf_count(); ++shelf_index) {
     shelves.send_request(shelf_index, {.opcode = ShelfOpcode::kReleaseSpareSpace}, {},
                          [](const Result<ByteSpan>& /*reply*/) {});
   }

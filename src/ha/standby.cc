@@ -4,6 +4,7 @@
 #include "ha/journal_recovery.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/absent_partner.h"
+#include "ha/recovery/local_log_recovery.h"
 #include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 #include "journal/region_backup.h"
@@ -92,6 +93,7 @@ Task<> Standby::poll_mailbox() {
     if (receiver) receiver->refuse(record.error());
     co_return;
   }
+  co_await restore_journal(*record);
   const bool has_skipped_merge = has_missing_commit(node_);
   const Status complete = update_missing_commit(node_, *record, receipts);
   if (has_skipped_merge && complete) merged_partner_incarnation_ = 0;
@@ -137,6 +139,21 @@ Task<Status> Standby::back_up_unidentified_journal(const proto::MailboxRecord& r
       "came from another installation",
       *path);
   co_return Status();
+}
+
+// Precedes every use of the ring: a takeover, a resync, and a read by the partner.
+Task<> Standby::restore_journal(const proto::MailboxRecord& record) {
+  const JournalPosition checkpoint = decode_position(record.checkpoint());
+  const auto key = std::tuple(checkpoint, record.epoch(), is_in_sync(record));
+  if (!has_local_logs(record) || node_.replica.is_indexed || restored_record_key_ == key ||
+      (receiver_ && !receiver_->is_closed())) {
+    co_return;
+  }
+  receiver_.reset();  // It may still be loading a checkpoint.
+  co_await scan_journal(node_.runtime, node_.replica.get_ring(), checkpoint);
+  scanned_checkpoint_ = checkpoint;
+  const bool is_restored = co_await restore_from_local_log(node_, record);
+  if (is_restored) restored_record_key_ = key;
 }
 
 void Standby::merge_partner_shelf_versions() {
@@ -236,6 +253,7 @@ void Standby::stop_mirroring() {
 void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Error& cause) {
   const Settings::Detection& detection = node_.get_settings().detection;
   scanned_checkpoint_.reset();
+  restored_record_key_.reset();
   deferral_deadline_.reset();
   takeover_error_.reset();
   if (record) {
@@ -276,8 +294,8 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
 std::string Standby::describe_obstacle() const {
   if (const Status& status = get_takeover_status(); !status) return status.error().message;
   const bool needs_logged_records = !has_current_journal_id(node_, record_) && record_.epoch() != 0;
-  std::bitset<kShelfCount> usable_shelves;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  std::bitset<kQuorumShelfCount> usable_shelves;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (!state || state->disks_size() <= kLogDiskIndex) continue;
     const proto::DiskInfo& disk = state->disks(kLogDiskIndex);
@@ -286,7 +304,7 @@ std::string Standby::describe_obstacle() const {
       usable_shelves.set(index);
     }
   }
-  const std::bitset<kShelfCount> excluded_shelves(record_.excluded_log_shelf_mask());
+  const std::bitset<kQuorumShelfCount> excluded_shelves(record_.excluded_log_shelf_mask());
   const size_t required_count =
       needs_logged_records ? std::max(kShelfMajority, (usable_shelves | ~excluded_shelves).count())
                            : kShelfMajority;
@@ -337,7 +355,7 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
 
 ShelfStates Standby::get_shelf_states() const {
   ShelfStates states;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     states[index] = reader_.get_shelf_state(index);
   }
   return states;
@@ -355,7 +373,8 @@ Status Standby::evaluate_partner_wait(const proto::MailboxRecord& record) const 
 }
 
 Status Standby::check_shelves(const proto::MailboxRecord& record) const {
-  return check_data_reachable(node_, record, get_shelf_states());
+  return check_data_reachable(node_, record,
+                              std::bind_front(&MailboxReader::get_shelf_state, &reader_));
 }
 
 Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
@@ -374,7 +393,9 @@ Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
   }
   const Status intact = co_await repair_scanned_journal(node_, record);
   if (record.is_disk_log_complete()) co_return Status();
-  co_return intact ? check_journal_complete(node_, record) : intact;
+  if (!intact) co_return intact;
+  const Status complete = check_journal_complete(node_, record);
+  co_return complete ? check_mirrored_records(node_, record) : complete;
 }
 
 std::optional<std::string> Standby::decide_as_owner() {
@@ -425,7 +446,7 @@ std::optional<TakeoverRequest> Standby::decide_takeover_of_slow_owner() {
 
 bool Standby::is_owner_fenced_by_this_controller() const {
   size_t reserved_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (state && state->reservation().holder() == node_.get_name()) ++reserved_count;
   }
@@ -435,12 +456,12 @@ bool Standby::is_owner_fenced_by_this_controller() const {
 std::optional<TakeoverDeferral::PartnerAttempt> Standby::find_partner_attempt(
     const proto::MailboxRecord& record) const {
   TakeoverDeferral::PartnerAttempt attempt;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (state) attempt.epoch = std::max(attempt.epoch, state->reservation().epoch());
   }
   std::optional<uint64_t> incarnation;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (state && state->reservation().epoch() == attempt.epoch &&
         state->reservation().holder() == node_.get_partner_name()) {
@@ -453,6 +474,11 @@ std::optional<TakeoverDeferral::PartnerAttempt> Standby::find_partner_attempt(
     attempt.is_announced = status->role() == proto::PeerStatus::ROLE_TAKING_POOL;
     const bool has_ended =
         status->incarnation() != incarnation || status->ended_epoch() >= attempt.epoch;
+    // A late mailbox write of this controller ends an attempt that the partner repeats at once.
+    if (has_ended && status->incarnation() == incarnation && status->can_take_pool() &&
+        record.current_owner() == node_.get_name() && node_.health.has_degraded_network()) {
+      attempt.is_announced = true;
+    }
     if (has_ended && !attempt.is_announced) return std::nullopt;
   }
   // Step 4 of a takeover can write the former owner's record under the new epoch.

@@ -55,6 +55,10 @@ class Standby {
   // Returns the error of get_takeover_status(), or else why this controller could commit no write
   // after a takeover. Empty if there is neither.
   [[nodiscard]] std::string describe_obstacle() const;
+  // True if the last attempt to take the pool has failed with kDataLoss.
+  [[nodiscard]] bool has_found_gap() const {
+    return takeover_error_ && takeover_error_->code == ErrorCode::kDataLoss;
+  }
   // Describes the evidence that the partner does not serve the pool, if there is any.
   [[nodiscard]] std::optional<std::string_view> find_partner_failure() const;
   [[nodiscard]] const MailboxReader& get_reader() const { return reader_; }
@@ -63,6 +67,7 @@ class Standby {
   // Reads the record from the shelves that neither controller knows to be rolled back.
   Task<Result<proto::MailboxRecord>> read_record();
   Task<Status> back_up_unidentified_journal(const proto::MailboxRecord& record);
+  Task<> restore_journal(const proto::MailboxRecord& record);
   void merge_partner_shelf_versions();
   // True while the partner may know of a rollback of the shelves that record_ is from.
   [[nodiscard]] bool lacks_partner_shelf_versions() const;
@@ -100,6 +105,8 @@ class Standby {
   std::optional<Status> backup_status_;  // Of back_up_unidentified_journal().
   bool may_omit_absent_nodes_ = false;
   std::optional<JournalPosition> scanned_checkpoint_;
+  // Of the last record for which the journal was restored from the local log.
+  std::optional<std::tuple<JournalPosition, Epoch, bool /*is_in_sync*/>> restored_record_key_;
   // Why the last attempt to take the pool failed, if repeating it is unlikely to help.
   std::optional<Error> takeover_error_;
   // Of the takeover from an impaired owner that is running, or has just been preempted.

@@ -7,27 +7,18 @@
 #include "ha/journal_recovery.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/abandoned_records.h"
+#include "ha/recovery/local_log_recovery.h"
 #include "ha/recovery/missing_commit.h"
 #include "ha/standby.h"
 #include "ha/takeover_trace.h"
 #include "journal/position_encoding.h"
 #include "pool/state/record_replayer.h"
 #include "protocol/feature_level.h"
-#include "store/stripes/geometry.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kReplayedRecordsPerYield = 4096;
-
-bool has_columns_for_full_stripe(const PoolConfig& pool, const ShelfStates& shelves) {
-  const size_t columns_per_shelf = stripes::choose_geometry(pool).columns_per_shelf;
-  size_t column_count = 0;
-  for (const std::optional<proto::ShelfState>& shelf : shelves) {
-    if (shelf) column_count += std::min(count_working_data_disks(*shelf), columns_per_shelf);
-  }
-  return column_count >= kShelfMajority * columns_per_shelf;
-}
 
 }  // namespace
 
@@ -65,7 +56,7 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
                       "--accept-data-loss`",
                       node.get_name(), node.get_partner_name(), owner);
   }
-  if (owner == node.get_name() || request.from_disk_log ||
+  if (owner == node.get_name() || request.from_disk_log || has_local_logs(record) ||
       node.get_settings().takeover.on_stale_mirror == StaleMirrorPolicy::kRecover) {
     return {};
   }
@@ -76,20 +67,15 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
 }
 
 Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
-                            const ShelfStates& shelves) {
+                            ShelfStateGetter get_shelf_state) {
   if (record.current_owner() == node.get_name() || is_mutation_enabled("required-shelves"))
     return {};
-  const std::bitset<kShelfCount> required_shelves(record.required_shelf_mask());
-  // The owner may have died before it could record that a disk has failed.
-  const bool has_too_few_disks = !has_columns_for_full_stripe(node.pool.get_pool(), shelves);
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (shelves[index] || (!required_shelves[index] && !has_too_few_disks)) continue;
-    return make_error(ErrorCode::kUnavailable,
-                      "{0} cannot reach {1}, and the other shelves lack some of the pool's data; "
-                      "restore the path from {0} to {1}, or wait until {2} has rebuilt that data",
-                      node.get_name(), node.shelves[index]->get_name(), record.current_owner());
-  }
-  return {};
+  const std::optional<size_t> index = find_missing_shelf(node.pool, record, get_shelf_state);
+  if (!index) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{0} cannot reach {1}, and the other shelves lack some of the pool's data; "
+                    "restore the path from {0} to {1}, or wait until {2} has rebuilt that data",
+                    node.get_name(), node.shelves[*index]->get_name(), record.current_owner());
 }
 
 Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record) {
@@ -132,15 +118,17 @@ Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Owners
   if (request.accept_data_loss) co_return adopted;
   // The third shelf answers a moment after the majority.
   const auto check_shelves = [&] {
-    return check_data_reachable(node, adopted, ownership.get_shelf_states());
+    return check_data_reachable(
+        node, adopted,
+        std::bind_front(&ShelfReservation::get_shelf_state, &mailbox.get_reservation()));
   };
   const auto has_required_shelves = [&] { return check_shelves().has_value(); };
   co_await ownership.wait_for_shelves(has_required_shelves);
   if (const Status reachable = check_shelves(); !reachable) co_return forward_error(reachable);
   // Without a current journal, step 4 needs every log disk that is in use.
   const auto has_log_shelves = [&] {
-    std::bitset<kShelfCount> shelves(adopted.excluded_log_shelf_mask());
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    std::bitset<kQuorumShelfCount> shelves(adopted.excluded_log_shelf_mask());
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       if (mailbox.get_reservation().get_shelf_state(index)) shelves.set(index);
     }
     return shelves.all() || adopted.epoch() == 0 || has_current_journal_id(node, adopted);
@@ -172,6 +160,7 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   if (replica.is_indexed) co_return check_journal_complete(node, adopted);
 
   co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
+  co_await restore_from_local_log(node, adopted);
   const Status intact = co_await repair_scanned_journal(node, adopted);
   const Status local_status = intact ? check_journal_complete(node, adopted) : intact;
   if (is_in_sync(adopted)) {
@@ -217,7 +206,8 @@ bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record
   const proto::PeerStatus* partner = node.partner.find_standby_status(record.epoch());
   return is_in_sync(record) && partner != nullptr && partner->can_take_pool() &&
          partner->is_journal_indexed() &&
-         (partner->is_journal_committed() || !record.is_disk_log_complete()) &&
+         (partner->is_journal_committed() ||
+          (!record.is_disk_log_complete() && !has_local_logs(record))) &&
          get_feature_level(record) >= kMinMirrorFeatureLevel &&
          get_feature_level(*partner) >= get_feature_level(record) &&
          decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
@@ -236,16 +226,30 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
                  .epoch_ends = list_epoch_ends(replica.get_ring()),
                  .can_keep_mirror = can_keep_mirror(node, adopted),
                  .is_sync_enabled = node.get_settings().journal.sync,
+                 .uses_local_logs = node.uses_local_logs(adopted),
+                 .local_log_id = node.local_log.get_id(),
                  .has_lost_data = has_lost_data,
                  .is_giveback_manual = partner != nullptr && partner->is_giveback_manual()};
   if (replica.is_indexed) owner.committed = replica.committed;
   owner.logged = find_logged_position(replica.get_ring(), adopted);
   // A pool gets its key before its first record.
-  if (owner.head.lsn == 0 && adopted.wrapped_pool_key().empty() && !node.master_key.empty() &&
-      node.pool.get_settings().encryption.enabled) {
-    owner.wrapped_pool_key = generate_wrapped_pool_key(node.runtime, node.master_key);
+  if (owner.head.lsn == 0 && adopted.wrapped_pool_key().empty() &&
+      !node.master_keys.newest.empty() && node.pool.get_settings().encryption.enabled) {
+    owner.wrapped_pool_key = generate_wrapped_pool_key(node.runtime, node.master_keys.newest);
   }
   return owner;
+}
+
+// Decides what journal.log = "auto" selects for a new pool.
+void set_default_log_location(const NodeContext& node, const ShelfReservation& reservation,
+                              proto::MailboxRecord& record) {
+  record.set_prefers_local_logs(node.get_settings().journal.log != LogLocation::kShelves);
+  size_t in_memory_count = 0;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    const std::optional<proto::ShelfState>& state = reservation.get_shelf_state(index);
+    if (state && state->is_in_memory()) ++in_memory_count;
+  }
+  record.set_has_shelves_in_memory(in_memory_count >= kShelfMajority);
 }
 
 // The end of step 4. Returns a commit that the history would lack with the recovered journal.
@@ -386,8 +390,9 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("recover");
 
   // Step 5: become the owner.
-  const proto::MailboxRecord record = make_ownership_record(
+  proto::MailboxRecord record = make_ownership_record(
       adopted, describe_new_owner(node, ownership.get_epoch(), adopted, has_lost_data));
+  if (adopted.epoch() == 0) set_default_log_location(node, mailbox.get_reservation(), record);
   co_await write_ownership_record(mailbox, adopted, record);
   record_probe("takeover.record_written");
   trace.finish_phase("record");
@@ -402,7 +407,8 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
     co_return forward_error(status);
   }
   if (has_lost_data) node.logger.log_error("{}", result.data_loss);
-  node.replica.committed = get_first_committed_position(record, node.get_settings().journal.sync);
+  node.replica.committed = get_first_committed_position(record, node.get_settings().journal.sync,
+                                                        node.local_log.get_id());
   node.replica.is_indexed = true;
   trace.finish_phase("replay");
 

@@ -34,7 +34,7 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
 // Fails if record names another owner, which has data that this controller could not read from the
 // shelves that have answered it.
 Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
-                            const ShelfStates& shelves);
+                            ShelfStateGetter get_shelf_state);
 
 // True if, by the record, every committed record was written to this controller's journal.
 bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord& record);

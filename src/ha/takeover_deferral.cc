@@ -21,7 +21,7 @@ void TakeoverDeferral::record_partner_attempt(const std::optional<PartnerAttempt
     return;
   }
   attempt_->is_announced = attempt->is_announced;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<uint64_t>& count = attempt->heartbeat_counts[index];
     if (count && std::exchange(attempt_->heartbeat_counts[index], count) != count) {
       heartbeat_time_ = now;

@@ -16,7 +16,7 @@ class TakeoverDeferral {
   struct PartnerAttempt {
     Epoch epoch = 0;
     // Of the shelves that have answered with that reservation.
-    std::array<std::optional<uint64_t>, kShelfCount> heartbeat_counts;
+    std::array<std::optional<uint64_t>, kQuorumShelfCount> heartbeat_counts;
     bool is_announced = false;  // By the partner's link heartbeats.
   };
 

@@ -1,5 +1,7 @@
 #include "ha/takeover_trace.h"
 
+#include "base/audit.h"
+
 namespace pairstore {
 namespace {
 
@@ -14,7 +16,8 @@ std::string_view get_event_type(const NodeContext& node, const proto::MailboxRec
 TakeoverTrace::TakeoverTrace(const NodeContext& node, const proto::MailboxRecord& record,
                              Duration detection_time)
     : node_(node),
-      logger_(node.logger.make_event_logger(get_event_type(node, record))),
+      event_type_(get_event_type(node, record)),
+      logger_(node.logger.make_event_logger(event_type_)),
       phase_start_(node.runtime.get_time()),
       phases_{{"detect", detection_time}} {}
 
@@ -27,6 +30,9 @@ void TakeoverTrace::log_event(Epoch epoch, std::string_view reason) const {
   const JournalRing& ring = node_.replica.get_ring();
   logger_.log_phases(phases_, "took the pool at epoch {} and LSN {} with {} bytes of journal ({})",
                      epoch, ring.get_head().lsn, ring.get_used_bytes(), reason);
+  record_audit_event({.pool_name = node_.pool.get_pool().name,
+                      .user_name = node_.get_name(),
+                      .action = fmt::format("{} at epoch {}: {}", event_type_, epoch, reason)});
 }
 
 }  // namespace pairstore

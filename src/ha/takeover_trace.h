@@ -17,6 +17,7 @@ class TakeoverTrace {
 
  private:
   const NodeContext& node_;
+  std::string_view event_type_;
   Logger logger_;
   TimePoint phase_start_;
   std::vector<Phase> phases_;

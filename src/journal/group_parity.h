@@ -46,4 +46,10 @@ using SectorFinder = absl::FunctionRef<std::optional<ByteSpan>(uint64_t offset)>
 std::map<uint64_t, Bytes> rebuild_wrong_sectors(const ParityDescriptor& descriptor,
                                                 SectorFinder find_sector);
 
+// Returns true if the digests rule out that the group holds bytes at offset. Each of its other
+// sectors may be correct in either of two copies. Returns false if too many of those differ, or one
+// is unreadable in both.
+bool do_digests_reject_bytes(const ParityDescriptor& descriptor, uint64_t offset, ByteSpan bytes,
+                             SectorFinder find_first_sector, SectorFinder find_second_sector);
+
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #include "journal/journal_ring.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/crc32c.h"
 #include "base/error.h"
@@ -29,8 +30,26 @@ uint64_t JournalRing::get_usable_bytes() const {
 }
 
 uint64_t JournalRing::get_free_bytes() const {
-  const uint64_t end_offset = std::min(get_offset_limit(), tail_.offset + get_usable_bytes());
+  const uint64_t end_offset = std::min(get_append_limit(), tail_.offset + get_usable_bytes());
   return std::max(end_offset, head_.offset) - head_.offset;
+}
+
+uint64_t JournalRing::get_parity_prefix_size() const {
+  if (parity_ranges_.empty()) return 0;
+  const uint64_t begin_offset = std::min(parity_ranges_.front().begin_offset, tail_.offset);
+  return align_down(tail_.offset, kBlockSize) - align_down(begin_offset, kBlockSize);
+}
+
+uint64_t JournalRing::get_append_limit() const {
+  return std::min(get_offset_limit(),
+                  align_down(tail_.offset, kBlockSize) - get_parity_prefix_size() + get_capacity());
+}
+
+void JournalRing::track_parity_range(uint64_t padding_size) {
+  if (padding_size < kMinParityPaddingSize) return;
+  const std::optional<ParityDescriptor> descriptor = decode_parity_descriptor(
+      get_contiguous_bytes(head_.offset - kSectorSize, head_.offset), head_.offset);
+  if (descriptor) parity_ranges_.push_back({descriptor->begin_offset, head_.offset});
 }
 
 void JournalRing::set_backlog_limit(uint64_t offset, std::optional<uint64_t> max_bytes) {
@@ -42,6 +61,7 @@ void JournalRing::reset(const JournalPosition& position) {
   pins_.wait_for_release();
   head_ = tail_ = position;
   live_records_.clear();
+  parity_ranges_.clear();
 }
 
 void JournalRing::truncate_prefix(const JournalPosition& position) {
@@ -50,6 +70,9 @@ void JournalRing::truncate_prefix(const JournalPosition& position) {
   live_records_.erase(live_records_.begin(),
                       live_records_.begin() + static_cast<ptrdiff_t>(position.lsn - tail_.lsn));
   tail_ = position;
+  while (!parity_ranges_.empty() && parity_ranges_.front().end_offset <= tail_.offset) {
+    parity_ranges_.pop_front();
+  }
 }
 
 void JournalRing::truncate_suffix(const JournalPosition& position) {
@@ -57,6 +80,9 @@ void JournalRing::truncate_suffix(const JournalPosition& position) {
   PAIRSTORE_CHECK(contains(position));
   live_records_.resize(position.lsn - tail_.lsn);
   head_ = position;
+  while (!parity_ranges_.empty() && parity_ranges_.back().end_offset > head_.offset) {
+    parity_ranges_.pop_back();
+  }
 }
 
 void JournalRing::erase_next_header() {
@@ -89,7 +115,8 @@ uint64_t JournalRing::get_append_size(uint64_t payload_size) const {
 }
 
 JournalRecord JournalRing::append_record(RecordHeader header,
-                                         absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
+                                         absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                                         std::span<const uint32_t> sector_checksums) {
   const uint64_t payload_size = header.get_payload_size();
   const uint64_t append_size = get_append_size(payload_size);
   PAIRSTORE_CHECK(head_.offset + append_size <= get_offset_limit());
@@ -97,7 +124,7 @@ JournalRecord JournalRing::append_record(RecordHeader header,
     record_probe("journal.wrap_padding");
     append_padding(header.epoch, padding_size, /*durable_offset=*/0);
   }
-  return link_record(header, fill_payload);
+  return link_record(header, fill_payload, sector_checksums);
 }
 
 JournalRecord JournalRing::append_record(const RecordHeader& header, ByteSpan payload) {
@@ -112,10 +139,11 @@ void JournalRing::pad_to_block(Epoch epoch, uint64_t durable_offset) {
   }
 }
 
-void JournalRing::pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset) {
+void JournalRing::pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset,
+                                  WorkerLoop* thread) {
   const uint64_t end_offset = align_up(head_.offset + kMinParityPaddingSize, kBlockSize);
   if (end_offset > align_up(head_.offset, kBlockSize) &&
-      end_offset + kMinFreeBytesAfterPadding > get_offset_limit()) {
+      end_offset + kMinFreeBytesAfterPadding > get_append_limit()) {
     pad_to_block(epoch, durable_offset);
     return;
   }
@@ -124,7 +152,41 @@ void JournalRing::pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t
   }
   const uint64_t padding_offset = head_.offset;
   append_group_end(epoch, end_offset - padding_offset, durable_offset);
-  store_group_parity(memory_, std::max(begin_offset, tail_.offset), padding_offset, end_offset);
+  begin_offset = align_down(std::max(begin_offset, tail_.offset), kSectorSize);
+  parity_ranges_.push_back({begin_offset, end_offset});
+  if (thread == nullptr) {
+    store_group_parity(memory_, begin_offset, padding_offset, end_offset);
+    return;
+  }
+  thread->post_to_worker([memory = memory_, begin_offset, padding_offset, end_offset,
+                          pin = pins_.pin_bytes(*thread, begin_offset, padding_offset)]() mutable {
+    store_group_parity(memory, begin_offset, padding_offset, end_offset);
+    pin.reset();
+  });
+}
+
+void JournalRing::post_reader(WorkerLoop& thread, uint64_t begin_offset, Callback<> reader) {
+  thread.post_to_worker(
+      [reader = std::move(reader), pin = pins_.pin_bytes(thread, begin_offset)]() mutable {
+        reader();
+        pin.reset();
+      });
+}
+
+void JournalRing::post_verification(WorkerLoop& thread, uint64_t begin_offset,
+                                    uint64_t verified_offset, uint64_t end_offset,
+                                    Callback<bool> reader) {
+  const auto [first_offset, records] = find_live_records(verified_offset, end_offset);
+  post_reader(thread, std::min(begin_offset, first_offset),
+              [memory = memory_, offset = first_offset, reader = std::move(reader),
+               copies = std::vector(records.begin(), records.end())]() mutable {
+                const auto is_intact = [&](const LiveRecord& live) {
+                  return live.is_intact(
+                      memory.subspan(std::exchange(offset, live.end_offset) % memory.size()));
+                };
+                reader(is_mutation_enabled("journal-verification") ||
+                       std::ranges::all_of(copies, is_intact));
+              });
 }
 
 ByteSpan JournalRing::get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const {
@@ -158,6 +220,7 @@ std::expected<JournalRecord, ChainEnd> JournalRing::extend_chain(uint64_t end_of
     return std::unexpected(ChainEnd::kInvalid);
   }
   add_live_record(record, prefix_crc);
+  if (header.type == RecordType::kPadding) track_parity_range(get_record_size(header.length));
   return record;
 }
 
@@ -187,11 +250,14 @@ std::optional<JournalRecord> JournalRing::read_record(Lsn lsn) const {
 
 bool JournalRing::verify_records(uint64_t begin_offset, uint64_t end_offset) {
   if (is_mutation_enabled("journal-verification")) return true;
-  auto live = std::ranges::upper_bound(live_records_, begin_offset, {}, &LiveRecord::end_offset);
-  uint64_t offset = live == live_records_.begin() ? tail_.offset : std::prev(live)->end_offset;
+  auto [offset, records] = find_live_records(begin_offset, end_offset);
   bool is_intact = true;
-  for (; live != live_records_.end() && offset < end_offset; offset = (live++)->end_offset) {
-    is_intact = verify_record(offset, *live) && is_intact;
+  for (const LiveRecord& live : records) {
+    if (!live.is_intact(get_rest_of_lap(offset))) {
+      is_intact = false;
+      report_damaged_record(offset, live);
+    }
+    offset = live.end_offset;
   }
   return is_intact;
 }
@@ -254,28 +320,55 @@ uint32_t JournalRing::compute_and_store_crcs(const JournalRecord& record, uint32
   return crc;
 }
 
+uint32_t JournalRing::store_crcs(const JournalRecord& record, uint32_t prefix_crc,
+                                 std::span<const uint32_t> sector_checksums) {
+  PAIRSTORE_CHECK(record.header.has_sectors() &&
+                  sector_checksums.size() * kSectorSize == record.payload.size());
+  std::ranges::copy(sector_checksums, &get_sector_crc(record.payload_offset));
+  return std::accumulate(sector_checksums.begin(), sector_checksums.end(), prefix_crc,
+                         append_sector_crc);
+}
+
 void JournalRing::add_live_record(const JournalRecord& record, uint32_t prefix_crc) {
   live_records_.push_back(
       {.end_offset = record.end.offset, .crc = record.header.crc, .prefix_crc = prefix_crc});
   head_ = record.end;
 }
 
-bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
+bool JournalRing::LiveRecord::is_intact(ByteSpan bytes) const {
+  const RecordHeader header = consume_struct<RecordHeader>(bytes).value_or(RecordHeader());
+  return header.crc == crc && compute_prefix_crc(header) == prefix_crc &&
+         compute_record_crc(header, bytes.first(header.get_payload_size()), prefix_crc) == crc;
+}
+
+std::pair<uint64_t, JournalRing::LiveRecordRange> JournalRing::find_live_records(
+    uint64_t begin_offset, uint64_t end_offset) const {
+  const auto first =
+      std::ranges::upper_bound(live_records_, begin_offset, {}, &LiveRecord::end_offset);
+  const uint64_t first_offset =
+      first == live_records_.begin() ? tail_.offset : std::prev(first)->end_offset;
+  auto last = first;
+  for (uint64_t offset = first_offset; last != live_records_.end() && offset < end_offset;) {
+    offset = (last++)->end_offset;
+  }
+  return {first_offset, {first, last}};
+}
+
+void JournalRing::report_damaged_record(uint64_t offset, const LiveRecord& live) {
   const RecordHeader header = get_header(offset);
   if (header.crc != live.crc) {
     damage_table_.report_damage(
         {offset, sizeof(header.crc), compute_crc32c(view_struct_bytes(live.crc))});
-    return false;
+    return;
   }
   if (compute_prefix_crc(header) != live.prefix_crc) {
     damage_table_.report_damage(make_prefix_range(offset, live.prefix_crc));
-    return false;
+    return;
   }
   const JournalRecord record = make_record(offset, header);
-  if (compute_record_crc(header, record.payload, live.prefix_crc) == live.crc) return true;
   if (!header.has_sectors()) {
     damage_table_.report_damage({record.payload_offset, header.length, live.crc, live.prefix_crc});
-    return false;
+    return;
   }
   for (uint64_t start = record.payload_offset; start < live.end_offset; start += kSectorSize) {
     const ChecksummedRange sector = get_sector_range(start);
@@ -283,7 +376,6 @@ bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
       damage_table_.report_damage(sector);
     }
   }
-  return false;
 }
 
 uint32_t& JournalRing::get_sector_crc(uint64_t offset) const {
@@ -321,7 +413,8 @@ void JournalRing::append_group_end(Epoch epoch, uint64_t record_size, uint64_t d
 }
 
 JournalRecord JournalRing::link_record(RecordHeader header,
-                                       absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
+                                       absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                                       std::span<const uint32_t> sector_checksums) {
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
   if (header.has_sectors()) header.set_sector_checksum(sector_checksum_);
@@ -330,7 +423,9 @@ JournalRecord JournalRing::link_record(RecordHeader header,
   const uint32_t prefix_crc = compute_prefix_crc(header);
   JournalRecord record = make_record(head_.offset, header);
   fill_payload(get_rest_of_lap(head_.offset).subspan(sizeof(header), record.payload.size()));
-  record.end.crc = record.header.crc = compute_and_store_crcs(record, prefix_crc);
+  record.end.crc = record.header.crc = sector_checksums.empty()
+                                           ? compute_and_store_crcs(record, prefix_crc)
+                                           : store_crcs(record, prefix_crc, sector_checksums);
   std::memcpy(get_rest_of_lap(head_.offset).data(), &record.header, sizeof(header));
   add_live_record(record, prefix_crc);
   return record;

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <ranges>
 
 #include "journal/damage_table.h"
 #include "journal/record.h"
@@ -40,10 +41,19 @@ class JournalRing {
   [[nodiscard]] bool is_half_full() const { return get_used_bytes() >= get_usable_bytes() / 2; }
   // Returns the used bytes at which hosts must wait for a checkpoint.
   [[nodiscard]] uint64_t get_usable_bytes() const;
-  // Returns what remains of the usable bytes. Only the offset limit is enforced.
+  // Returns what remains of the usable bytes, without those of get_parity_prefix_size(). Only the
+  // offset limit is enforced.
   [[nodiscard]] uint64_t get_free_bytes() const;
+  // A checkpoint can end inside a group. Returns the size of that group's blocks before the tail's,
+  // without which its parity cannot rebuild a live sector.
+  [[nodiscard]] uint64_t get_parity_prefix_size() const;
   [[nodiscard]] uint64_t get_offset_limit() const {
-    return align_down(tail_.offset, kBlockSize) + get_capacity();
+    return align_down(std::min(tail_.offset, retained_offset_), kBlockSize) + get_capacity();
+  }
+  // Keeps the bytes and sector checksums from offset on, which must be live or retained already,
+  // from being overwritten after they are freed. Other threads may read them meanwhile.
+  void set_retained_offset(std::optional<uint64_t> offset) {
+    retained_offset_ = offset.value_or(UINT64_MAX);
   }
 
   // Lowers get_usable_bytes() so that at most max_bytes are live after offset, or restores it.
@@ -51,6 +61,7 @@ class JournalRing {
 
   // Selects the algorithm of the writes that append_record() appends from now on.
   void set_sector_checksum(SectorChecksum algorithm) { sector_checksum_ = algorithm; }
+  [[nodiscard]] SectorChecksum get_sector_checksum() const { return sector_checksum_; }
 
   // Empties the ring at position, without changing its memory.
   void reset(const JournalPosition& position);
@@ -68,8 +79,10 @@ class JournalRing {
   // Returns the free bytes that appending a record needs, including padding at the ring's end.
   [[nodiscard]] uint64_t get_append_size(uint64_t payload_size) const;
   // Sets the header's LSN and CRCs. Requires that get_append_size() fits the offset limit.
+  // sector_checksums, unless empty, are those of a write's payload under get_sector_checksum().
   JournalRecord append_record(RecordHeader header,
-                              absl::FunctionRef<void(MutableByteSpan)> fill_payload);
+                              absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                              std::span<const uint32_t> sector_checksums = {});
   JournalRecord append_record(const RecordHeader& header, ByteSpan payload = {});
   // Moves the head to a block boundary, which always fits. The padding stores durable_offset, and
   // ends with a copy of its header, so that one bad sector of a log disk cannot hide the group's
@@ -77,14 +90,26 @@ class JournalRing {
   void pad_to_block(Epoch epoch, uint64_t durable_offset = 0);
   // The same, and the padding also stores the parity of the bytes from begin_offset on. It takes a
   // further block if the rest of this one is too small, and omits the parity if the ring is full.
-  void pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset);
+  // If thread is set, it stores the parity, before it runs any later callback.
+  void pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset,
+                       WorkerLoop* thread = nullptr);
+  // Returns the head's offset, or that of the first padding whose parity is not stored yet. No copy
+  // of the journal may be made beyond it, except by the thread that stores the parity.
+  [[nodiscard]] uint64_t get_stable_offset() const {
+    return std::min(head_.offset, pins_.get_store_offset());
+  }
+  // Blocks until no callback of another thread accesses the ring.
+  void wait_for_threads() const { pins_.wait_for_release(); }
 
   // Returns a prefix of the range [begin_offset, end_offset) that does not wrap.
   [[nodiscard]] ByteSpan get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const;
-  // Keeps the live bytes from begin_offset on from being overwritten. See RingPins::pin_bytes().
-  std::shared_ptr<const void> pin_bytes(uint64_t begin_offset) {
-    return pins_.pin_bytes(begin_offset);
-  }
+  // Runs reader on thread, and keeps the bytes from begin_offset to the present head until it has
+  // returned. begin_offset is not before the tail's block.
+  void post_reader(WorkerLoop& thread, uint64_t begin_offset, Callback<> reader);
+  // The same, and thread first verifies the records that overlap [verified_offset, end_offset).
+  // That reports no damage, so call verify_records() if it finds any.
+  void post_verification(WorkerLoop& thread, uint64_t begin_offset, uint64_t verified_offset,
+                         uint64_t end_offset, Callback<bool /*is_intact*/> reader);
   // Stores bytes of another copy of the journal. Returns false unless the range is free.
   [[nodiscard]] bool store_bytes(uint64_t offset, ByteSpan bytes);
   // Validates the record at the head and makes it live. Bytes are present up to end_offset.
@@ -112,16 +137,36 @@ class JournalRing {
 
  private:
   struct LiveRecord {
+    // bytes starts with the record's header, and ends no earlier than the record.
+    [[nodiscard]] bool is_intact(ByteSpan bytes) const;
+
     uint64_t end_offset;
     uint32_t crc;
     uint32_t prefix_crc;  // Of the header after its crc member.
   };
 
+  using LiveRecordRange = std::ranges::subrange<std::deque<LiveRecord>::const_iterator>;
+
+  struct ParityRange {
+    uint64_t begin_offset;
+    uint64_t end_offset;
+  };
+
+  // Returns the offset up to which appending preserves the parity of every live record.
+  [[nodiscard]] uint64_t get_append_limit() const;
+  // Call after a padding record has become the head.
+  void track_parity_range(uint64_t padding_size);
   [[nodiscard]] bool can_follow_head(const RecordHeader& header) const;
   // Also stores the checksum of each sector of a write.
   uint32_t compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc);
+  // Does the same with checksums that the caller has computed.
+  uint32_t store_crcs(const JournalRecord& record, uint32_t prefix_crc,
+                      std::span<const uint32_t> sector_checksums);
   void add_live_record(const JournalRecord& record, uint32_t prefix_crc);
-  [[nodiscard]] bool verify_record(uint64_t offset, const LiveRecord& live);
+  // Returns the offset of the first live record that overlaps the range, and all of those.
+  [[nodiscard]] std::pair<uint64_t, LiveRecordRange> find_live_records(uint64_t begin_offset,
+                                                                       uint64_t end_offset) const;
+  void report_damaged_record(uint64_t offset, const LiveRecord& live);
   [[nodiscard]] uint32_t& get_sector_crc(uint64_t offset) const;
   [[nodiscard]] MutableByteSpan get_rest_of_lap(uint64_t offset) const {
     return memory_.subspan(offset % get_capacity());
@@ -131,16 +176,19 @@ class JournalRing {
   void append_padding(Epoch epoch, uint64_t record_size, uint64_t durable_offset);
   void append_group_end(Epoch epoch, uint64_t record_size, uint64_t durable_offset);
   JournalRecord link_record(RecordHeader header,
-                            absl::FunctionRef<void(MutableByteSpan)> fill_payload);
+                            absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                            std::span<const uint32_t> sector_checksums = {});
 
   MutableByteSpan memory_;
   JournalPosition head_;
   JournalPosition tail_;
   SectorChecksum sector_checksum_ = SectorChecksum::kCrc32c;
+  uint64_t retained_offset_ = UINT64_MAX;
   uint64_t padding_bytes_ = 0;
   uint64_t backlog_offset_ = 0;
   std::optional<uint64_t> max_backlog_bytes_;
-  std::deque<LiveRecord> live_records_;  // The first has LSN tail_.lsn + 1.
+  std::deque<LiveRecord> live_records_;    // The first has LSN tail_.lsn + 1.
+  std::deque<ParityRange> parity_ranges_;  // Of the groups whose padding is live, in order.
   // By offset % capacity / kSectorSize. Live sectors do not overlap, so no two share an element.
   UninitializedBytes sector_crcs_;
   DamageTable damage_table_;

@@ -25,12 +25,14 @@ enum class RecordType : uint8_t {
 
 // Returns the feature level that a pool needs before its owner writes a record of this type.
 constexpr FeatureLevel get_required_feature_level(RecordType type) {
-  return type == RecordType::kCommandResult ? 2 : kFirstFeatureLevel;
+  return type == RecordType::kCommandResult ? get_required_level(Feature::kResultRecords)
+                                            : kFirstFeatureLevel;
 }
 
 // Returns the algorithm for the host data that the owner of a pool at this level writes.
 constexpr SectorChecksum select_sector_checksum(FeatureLevel level) {
-  return level >= kFourthFeatureLevel ? SectorChecksum::kXxh3 : SectorChecksum::kCrc32c;
+  return supports_feature(level, Feature::kXxh3Checksums) ? SectorChecksum::kXxh3
+                                                          : SectorChecksum::kCrc32c;
 }
 
 // The status of a write whose data an accepted data loss has discarded. Needs feature level 4.

@@ -21,7 +21,7 @@ struct RecordVersion {
 };
 
 // By shelf: the newest mailbox record that it is known to have held.
-using ShelfVersions = std::array<RecordVersion, kShelfCount>;
+using ShelfVersions = std::array<RecordVersion, kQuorumShelfCount>;
 
 struct AcknowledgedPosition {
   static AcknowledgedPosition from_lsn(Epoch epoch, Lsn lsn) {

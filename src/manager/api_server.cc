@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "config/units.h"
+#include "manager/access/authentication.h"
 #include "manager/request_executor.h"
 #include "protocol/api/credentials.h"
 
@@ -17,6 +18,7 @@ constexpr size_t kMaxBodySize = 64 * kKiB;
 constexpr ptrdiff_t kMaxBodyContainerCount = 64;
 constexpr size_t kMaxRequestIdLength = 128;
 constexpr size_t kMaxAuditedTextLength = 512;
+constexpr size_t kMaxAuditedCommandLength = 1024;
 constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr int kUnauthorizedStatus = 401;
 // The console may load only its own files, and cannot turn a string into markup or code.
@@ -47,6 +49,23 @@ HttpResponse make_http_response(ApiResponse response) {
   return message;
 }
 
+// Replaces the values of the members that can hold a credential, at any depth.
+Json mask_credentials(Json body) {
+  std::vector<Json*> pending{&body};
+  while (!pending.empty()) {
+    Json& container = *pending.back();
+    pending.pop_back();
+    for (auto member = container.begin(); member != container.end(); ++member) {
+      if (container.is_object() &&
+          (member.key() == "credential" || member.key().ends_with("secret"))) {
+        *member = "(masked)";
+      }
+      if (member->is_structured()) pending.push_back(&*member);
+    }
+  }
+  return body;
+}
+
 // One request, from its headers to its audit record.
 class Exchange {
  public:
@@ -72,14 +91,25 @@ class Exchange {
 
   void append_audit_record(const ApiResponse& response, const AuditLog& audit_log) const {
     const bool is_error = response.status >= 400;
-    if (request_.method == "GET" && !is_error) return;
+    if ((request_.method == "GET" || route_.is_query) && !is_error) return;
     Json record{{"client", message_.client_host},
                 {"principal", principal_.name},
                 {"role", format_role(principal_.role)},
                 {"method", request_.method.substr(0, kMaxAuditedTextLength)},
                 {"path", request_.path.substr(0, kMaxAuditedTextLength)},
                 {"status", response.status}};
-    if (principal_.role == Role::kAdministrator) record["body"] = request_.body;
+    if (principal_.role >= Role::kBackup && route_.describe_action != nullptr) {
+      record["action"] =
+          route_.describe_action(manager_, request_).substr(0, kMaxAuditedTextLength);
+      const Json body = parse_json_object(response.body).value_or(Json::object());
+      if (body.contains("node_error")) record["error"] = body["node_error"];
+    } else if (principal_.role >= Role::kBackup) {
+      record["body"] = mask_credentials(request_.body);
+    }
+    if (!request_.caller.command.empty()) {
+      record["user"] = request_.caller.user;
+      record["command"] = request_.caller.command;
+    }
     if (is_error) {
       record["error"] = authentication_failure_.value_or(parse_response(response).error().message)
                             .substr(0, kMaxAuditedTextLength);
@@ -91,13 +121,17 @@ class Exchange {
   Result<ApiResponse> dispatch_request() {
     const Result<Route> route = match_route(request_);
     if (!route) return forward_error(route);
+    route_ = *route;
     if (route->required_role != Role::kAnonymous) {
       if (const Status status = authenticate_client(*route); !status) return forward_error(status);
     }
-    if (principal_.role < route->required_role) return make_refusal(route->required_role);
-    if (const Status parsed = parse_request(); !parsed) return forward_error(parsed);
-    request_.token_name = principal_.name;
-    request_.token_role = format_role(principal_.role);
+    request_.role = principal_.role;
+    if (principal_.role == Role::kAnonymous && route->required_role != Role::kAnonymous) {
+      return refuse_token();
+    }
+    Status status = check_role(request_, route->required_role);
+    if (status) status = parse_request();
+    if (!status) return forward_error(status);
     return execute_request(manager_, *route, request_, legacy_id_);
   }
 
@@ -106,32 +140,37 @@ class Exchange {
     const std::string header = message_.get_header("Authorization");
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
     // Monitoring and recovery must work while every pool is offline.
-    const bool needs_pool = !route.is_for_recovery;
     const Result<ApiPrincipal> principal =
-        authenticate_token(manager_, header.substr(std::strlen(kScheme)), needs_pool);
+        authenticate_token(manager_, header.substr(std::strlen(kScheme)), route.is_for_recovery);
     if (!principal) {
       // The cause names pools and nodes.
       authentication_failure_ = principal.error().message;
       return make_error(ErrorCode::kUnavailable,
-                        "the bearer token cannot be checked now; retry later, or see the cause in "
-                        "the manager's audit log");
+                        "the bearer token cannot be checked now; retry later, see the cause in "
+                        "the manager's audit log, or run the command on a node");
     }
     principal_ = *principal;
     if (principal_.role == Role::kHost) request_.host_name = principal_.name;
+    if (principal_.role < Role::kReadOnly) return {};
+    const auto read_header = [this](const char* name) {
+      return decode_url_component(message_.get_header(name)).substr(0, kMaxAuditedCommandLength);
+    };
+    request_.token_id = principal_.token_id;
+    request_.caller = {.token_name = principal_.token_id.empty() ? "" : principal_.name,
+                       .user = make_valid_text(read_header(kUserHeader)),
+                       .command = make_valid_text(read_header(kCommandHeader))};
     return {};
   }
 
-  ApiResponse make_refusal(Role required_role) const {
-    if (principal_.role != Role::kAnonymous) {
-      return make_error_response(
-          {ErrorCode::kPermissionDenied,
-           fmt::format("token '{}' is {}, but this request needs the role {}", principal_.name,
-                       format_role(principal_.role), format_role(required_role))});
-    }
+  ApiResponse refuse_token() const {
+    ++manager_.access_metrics.authentication_failure_count;
     ApiResponse response = make_error_response(
         {ErrorCode::kPermissionDenied,
-         "the bearer token is missing, wrong or revoked; check secret_file, or get a token from "
-         "`pairstore token create`"});
+         principal_.has_expired
+             ? fmt::format("token '{}' has expired; get another from `pairstore token create`",
+                           principal_.name)
+             : "the bearer token is missing, wrong or revoked; check secret_file, or get a token "
+               "from `pairstore token create`"});
     response.status = kUnauthorizedStatus;
     return response;
   }
@@ -174,6 +213,7 @@ class Exchange {
   Manager& manager_;
   const HttpRequest& message_;
   ApiRequest request_;
+  Route route_{};
   std::string legacy_id_;
   ApiPrincipal principal_;
   std::optional<std::string> authentication_failure_;
@@ -201,6 +241,17 @@ void ApiServer::add_metrics(MetricSet& metrics) const {
     metrics.add_counter("manager_responses_total", "HTTP responses of the REST API.",
                         response_counts_[digit].load(), {{"status", fmt::format("{}xx", digit)}});
   }
+  const AccessMetrics& access = manager_.access_metrics;
+  metrics.add_counter("manager_authentication_failures_total",
+                      "Requests with a missing, wrong, revoked or expired token.",
+                      access.authentication_failure_count.load());
+  metrics.add_counter("manager_lock_refusals_total",
+                      "Requests of tokens that were refused because they endanger locked data.",
+                      access.lock_refusal_count.load());
+  metrics.add_gauge("manager_tokens", "Valid tokens.", access.valid_token_count.load());
+  metrics.add_gauge("manager_expiring_tokens",
+                    "Tokens that expire within 14 days, and were created for longer.",
+                    access.expiring_token_count.load());
 }
 
 HttpResponse ApiServer::handle_request(const HttpRequest& message) {

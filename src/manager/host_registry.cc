@@ -7,22 +7,22 @@
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
 #include "manager/catalog/wall_clock.h"
+#include "manager/host_replicas.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
 
-constexpr const char* kHostPrefix = "hosts/";
-// Every change writes kPendingState. A synchronization writes the revision of the membership.
-constexpr const char* kStateKey = "hosts-state";
+// Every change writes it to kHostStateKey. A synchronization writes the revision of the membership.
 constexpr const char* kPendingState = "pending";
 // For a first attempt, so that an offline pool delays a revocation in the others only briefly.
 constexpr Duration kShortTimeout = std::chrono::seconds(1);
 constexpr size_t kMinUpdateAttemptCount = 8;
 
-Status check_unique_initiator_names(const HostRecords& hosts, const proto::HostRecord& host) {
+Status check_unique_initiator_names(const HostSnapshot& hosts, const proto::HostRecord& host) {
   const std::vector<std::string> own_names = list_initiator_names(host);
-  for (const auto& [name, other] : hosts) {
+  for (const proto::HostRecord& other : hosts.list_hosts()) {
+    const std::string& name = other.name();
     const auto shared_name = std::ranges::find_first_of(own_names, list_initiator_names(other));
     if (shared_name == own_names.end() || name == host.name() || is_host_deleted(other)) continue;
     return make_error(ErrorCode::kAlreadyExists,
@@ -33,8 +33,8 @@ Status check_unique_initiator_names(const HostRecords& hosts, const proto::HostR
 }
 
 // A stored record that the pools refuse would fail every later synchronization.
-Status check_host_count(const HostRecords& hosts, const std::string& name) {
-  if (hosts.size() < kMaxHostCount || hosts.contains(name)) return {};
+Status check_host_count(const HostSnapshot& hosts, const std::string& name) {
+  if (hosts.get_host_count() < kMaxHostCount || hosts.get_host_revision(name) != 0) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the cluster has its limit of {} host names; reuse the name of a deleted host",
                     kMaxHostCount);
@@ -48,9 +48,9 @@ bool is_overlap_end(proto::HostRecord previous, proto::HostRecord host) {
 }
 
 // Returns the next version of the host name.
-Result<proto::HostRecord> apply_update(const HostRecords& hosts, const std::string& name,
+Result<proto::HostRecord> apply_update(const HostSnapshot& hosts, const std::string& name,
                                        const HostRegistry::Update& update) {
-  proto::HostRecord host = hosts.contains(name) ? hosts.at(name) : proto::HostRecord();
+  proto::HostRecord host = hosts.get_host(name);
   host.set_name(name);
   const proto::HostRecord previous = host;
   Status status = update(host);
@@ -99,25 +99,46 @@ Task<Result<int64_t>> fetch_controller_unix_seconds(Runtime& runtime,
   co_return times[(times.size() - 1) / 2];
 }
 
-bool has_host(const HostRecords& hosts, const std::string& name) {
-  return hosts.contains(name) && !is_host_deleted(hosts.at(name));
+bool has_host(const HostSnapshot& hosts, const std::string& name) {
+  return !is_host_deleted(hosts.get_host(name));
 }
 
 }  // namespace
 
-Result<HostRecords> HostRegistry::list_hosts(Duration timeout) { return read_hosts("", timeout); }
-
-Result<proto::HostRecord> HostRegistry::find_host(const std::string& name, Duration timeout) {
-  const Result<HostRecords> hosts = read_hosts(name, timeout);
-  if (!hosts) return forward_error(hosts);
-  if (!has_host(*hosts, name)) return make_missing_host_error(name);
-  return hosts->at(name);
+void mark_host_deleted(proto::HostRecord& host) {
+  host.clear_credential_id();
+  host.clear_aliases();
+  host.clear_nqn();
+  host.clear_allows_nqn_alone();
+  host.clear_requires_tls();
+  host.clear_is_remote();
+  host.clear_labels();
+  host.clear_group_name();
+  host.clear_iqns();
+  host.clear_allows_multiple_addresses();
 }
 
-Result<HostRecords> HostRegistry::read_hosts(const std::string& name, Duration timeout) {
-  const Result<StoredValue> state = store_.read_key(kStateKey);
+Result<HostRecords> HostRegistry::list_hosts(Duration timeout, std::string_view name_prefix) {
+  const Result<HostSnapshot> hosts = read_hosts("", timeout);
+  if (!hosts) return forward_error(hosts);
+  HostRecords records;
+  for (const proto::HostRecord& host : hosts->list_hosts()) {
+    if (host.name().starts_with(name_prefix)) records[host.name()] = host;
+  }
+  return records;
+}
+
+Result<proto::HostRecord> HostRegistry::find_host(const std::string& name, Duration timeout) {
+  const Result<HostSnapshot> hosts = read_hosts(name, timeout);
+  if (!hosts) return forward_error(hosts);
+  if (!has_host(*hosts, name)) return make_missing_host_error(name);
+  return hosts->get_host(name);
+}
+
+Result<HostSnapshot> HostRegistry::read_hosts(const std::string& name, Duration timeout) {
+  const Result<StoredValue> state = store_.read_key(kHostStateKey);
   if (!state) return forward_error(state);
-  if (state->is_present()) return merge_replicas({});
+  if (state->is_present()) return cache_.read_snapshot();
   const Result<Membership> membership = catalog_.read_membership();
   if (!membership) return forward_error(membership);
   Status status;
@@ -125,7 +146,7 @@ Result<HostRecords> HostRegistry::read_hosts(const std::string& name, Duration t
     const Result<Status> result = update_replicas({}, attempt_timeout);
     status = result ? *result : forward_error(result);
     if (!result) continue;
-    Result<HostRecords> hosts = merge_replicas({});
+    Result<HostSnapshot> hosts = cache_.read_snapshot();
     // Managers copy every record to a new pool, so any pool that answers has all records.
     if (!hosts || status || !status.error().is_retryable() ||
         !membership->config->managers.empty() || has_host(*hosts, name)) {
@@ -152,6 +173,8 @@ Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, con
     const Result<Status> result = update_replicas(*host, attempt_timeout);
     status = result ? *result : forward_error(result);
     if (status) break;
+    // A pool refuses a credential ID while it has an outdated record of another host with that ID.
+    if (!status.error().is_retryable()) std::ignore = update_replicas({}, attempt_timeout);
   }
   if (!status) {
     return make_error(
@@ -206,7 +229,7 @@ Status HostRegistry::check_third_level(std::string_view consequence, Duration ti
   const Result<Membership> membership = catalog_.read_membership();
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
-  const auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  const auto replicas = pools_.execute_queries(pools, make_host_query({}, {0}), timeout);
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!replicas[index]) return forward_error(replicas[index]);
     if (replicas[index]->stores_manager_records()) continue;
@@ -218,15 +241,26 @@ Status HostRegistry::check_third_level(std::string_view consequence, Duration ti
   return {};
 }
 
+Result<int64_t> HostRegistry::fetch_latest_unix_seconds() {
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  const Result<int64_t> controller_seconds = pools_.run_task<int64_t>([&](Runtime& runtime) {
+    return fetch_controller_unix_seconds(runtime, membership->list_member_pools());
+  });
+  if (!controller_seconds) return controller_seconds;
+  return std::max(absl::ToUnixSeconds(absl::Now()),
+                  *controller_seconds == INT64_MAX ? 0 : *controller_seconds);
+}
+
 Status HostRegistry::end_expired_overlaps(Duration timeout) {
-  const Result<HostRecords> hosts = merge_replicas({});
+  const Result<HostSnapshot> hosts = cache_.read_snapshot();
   if (!hosts) return forward_error(hosts);
   int64_t now_seconds = get_earliest_unix_seconds();
   const auto has_expired = [&now_seconds](const proto::HostRecord& host) {
     const int64_t end_seconds = host.aliases().end_unix_seconds();
     return has_credential_aliases(host) && end_seconds != 0 && end_seconds <= now_seconds;
   };
-  if (std::ranges::none_of(*hosts, has_expired, &HostRecords::value_type::second)) return {};
+  if (std::ranges::none_of(hosts->list_hosts(), has_expired)) return {};
   // This machine's clock may have been ahead since before this process started.
   const Result<Membership> membership = catalog_.read_membership();
   if (!membership) return forward_error(membership);
@@ -240,12 +274,13 @@ Status HostRegistry::end_expired_overlaps(Duration timeout) {
     return Status();
   };
   Status first_error;
-  for (const auto& [name, host] : *hosts) {
+  for (const proto::HostRecord& host : hosts->list_hosts()) {
     if (!has_expired(host)) continue;
-    const Result<proto::HostRecord> updated = commit_update(name, end_if_expired, "", timeout);
+    const Result<proto::HostRecord> updated =
+        commit_update(host.name(), end_if_expired, "", timeout);
     if (!updated && first_error) first_error = forward_error(updated);
   }
-  if (std::ranges::any_of(*hosts, has_expired, &HostRecords::value_type::second)) {
+  if (std::ranges::any_of(hosts->list_hosts(), has_expired)) {
     // synchronize_if_pending() repeats it.
     std::ignore = synchronize_pools(kShortTimeout);
   }
@@ -253,78 +288,87 @@ Status HostRegistry::end_expired_overlaps(Duration timeout) {
 }
 
 Status HostRegistry::restore_hosts(const std::vector<PoolLocator>& pools, Duration timeout) {
-  const auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  cache_.clear();
+  const Result<HostSnapshot> stored = cache_.read_snapshot();
+  if (!stored) return forward_error(stored);
+  const auto replicas =
+      pools_.execute_queries(pools, make_host_query(*stored, list_host_buckets()), timeout);
   for (const Result<proto::QueryResult>& replica : replicas) {
     if (!replica) return forward_error(replica);
   }
-  const Result<HostRecords> hosts = merge_replicas(replicas);
+  const Result<HostSnapshot> hosts = merge_replicas(replicas);
   return hosts ? Status() : forward_error(hosts);
 }
 
 Status HostRegistry::synchronize_pools(Duration timeout) {
+  cache_.clear();
   const Result<Status> result = update_replicas({}, timeout);
   return result ? *result : forward_error(result);
 }
 
 Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_host,
                                              Duration timeout) {
-  const Result<StoredValue> state = store_.read_key(kStateKey);
+  const Result<StoredValue> state = store_.read_key(kHostStateKey);
   const Result<Membership> membership = state ? catalog_.read_membership() : forward_error(state);
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
-  auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  const Result<HostSnapshot> compared = cache_.read_snapshot();
+  if (!compared) return forward_error(compared);
+  const bool is_complete = committed_host.version() == 0;
+  const std::vector<uint32_t> buckets =
+      is_complete ? list_host_buckets() : std::vector{get_host_bucket(committed_host.name())};
+  auto replicas = pools_.execute_queries(pools, make_host_query(*compared, buckets), timeout);
   if (!pools.empty() && std::ranges::none_of(replicas, &Result<proto::QueryResult>::has_value)) {
     return forward_error(replicas.front());
   }
-  if (committed_host.version() != 0) *replicas.emplace_back()->add_hosts() = committed_host;
-  const Result<HostRecords> hosts = merge_replicas(replicas);
+  if (!is_complete) *replicas.emplace_back()->add_hosts() = committed_host;
+  const Result<HostSnapshot> hosts = merge_replicas(replicas);
   if (!hosts) return forward_error(hosts);
+  const Status status = send_missing_hosts(
+      pools_, {.pools = pools, .buckets = buckets, .compared = *compared, .replicas = replicas},
+      *hosts, timeout);
   Status first_error = membership->check_pairs_are_configured();
-  for (size_t index = 0; index < pools.size(); ++index) {
-    const Status status = replicas[index]
-                              ? update_replica(pools[index], *replicas[index], *hosts, timeout)
-                              : forward_error(replicas[index]);
-    if (first_error) first_error = status;
-  }
-  if (!first_error) return Result<Status>(std::in_place, first_error);
+  if (first_error) first_error = status;
+  if (!first_error || !is_complete) return Result<Status>(std::in_place, first_error);
   // The write would invalidate the transaction of an update, which makes the hosts pending again.
   if (state->is_present() && !updates_.is_empty()) return {};
-  const Result<bool> is_committed =
-      store_.commit_transaction({.expected_revisions = {{kStateKey, state->revision}},
-                                 .writes = {{kStateKey, std::to_string(membership->revision)}}});
+  const Result<bool> is_committed = store_.commit_transaction(
+      {.expected_revisions = {{kHostStateKey, state->revision}},
+       .writes = {{kHostStateKey, std::to_string(membership->revision)}}});
   if (!is_committed) return forward_error(is_committed);
   return {};
 }
 
 Status HostRegistry::mark_pending() {
-  const auto is_committed = store_.commit_transaction({.writes = {{kStateKey, kPendingState}}});
+  const auto is_committed = store_.commit_transaction({.writes = {{kHostStateKey, kPendingState}}});
   return is_committed ? Status() : forward_error(is_committed);
 }
 
 Status HostRegistry::synchronize_if_pending(Duration timeout) {
-  const auto values = store_.read_keys({kStateKey, kMembershipKey});
+  const auto values = store_.read_keys({kHostStateKey, kMembershipKey});
   if (!values) return forward_error(values);
   if (values->at(0).value == std::to_string(values->at(1).revision)) return {};
-  return synchronize_pools(timeout);
+  const Result<Status> result = update_replicas({}, timeout);
+  return result ? *result : forward_error(result);
 }
 
 Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std::string& name,
                                                                       const Update& update,
                                                                       const std::string& request_id,
                                                                       Duration timeout) {
-  const Result<StoredValue> state = store_.read_key(kStateKey);
-  Result<HostRecords> hosts = state ? read_hosts(name, timeout) : forward_error(state);
+  const Result<StoredValue> state = store_.read_key(kHostStateKey);
+  Result<HostSnapshot> hosts = state ? read_hosts(name, timeout) : forward_error(state);
   const auto effect = hosts ? read_request_effect(store_, request_id) : forward_error(hosts);
   if (!effect) return forward_error(effect);
   if (proto::HostRecord earlier; !effect->empty() && earlier.ParseFromString(*effect))
     return earlier;
   const Result<proto::HostRecord> host = apply_update(*hosts, name, update);
   if (!host) return forward_error(host);
-  const proto::HostRecord& previous = (*hosts)[name];
+  const proto::HostRecord& previous = hosts->get_host(name);
   // A new version that keeps the credential would undo a revocation that just an offline pool has.
   Transaction transaction{
-      .expected_revisions = {{kStateKey, state->revision}},
-      .writes = {{kStateKey, kPendingState}, {kHostPrefix + name, host->SerializeAsString()}},
+      .expected_revisions = {{kHostStateKey, state->revision}},
+      .writes = {{kHostStateKey, kPendingState}, {kHostPrefix + name, host->SerializeAsString()}},
       .needs_every_pool = !is_host_deleted(*host) &&
                           host->credential_id() == previous.credential_id() &&
                           !is_overlap_end(previous, *host)};
@@ -337,12 +381,12 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
 Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update_in_pool(
     const std::string& name, const Update& update, const std::vector<PoolLocator>& pools,
     Duration timeout) {
-  Result<HostRecords> hosts = read_hosts(name, timeout);
+  Result<HostSnapshot> hosts = read_hosts(name, timeout);
   if (!hosts) return forward_error(hosts);
   // A revocation must reach the other pools even if the first is offline.
   const size_t candidate_count = has_host(*hosts, name) ? pools.size() : 1;
   const Result<PoolLock> lock = lock_first_pool(std::span(pools).first(candidate_count), timeout);
-  hosts = lock ? merge_replicas({}) : forward_error(lock);
+  hosts = lock ? cache_.read_snapshot() : forward_error(lock);
   const auto host = hosts ? apply_update(*hosts, name, update) : forward_error(hosts);
   Status status = host ? Status() : forward_error(host);
   if (status) {
@@ -387,53 +431,30 @@ Result<HostRegistry::PoolLock> HostRegistry::lock_first_pool(std::span<const Poo
   return lock;
 }
 
-Result<HostRecords> HostRegistry::merge_replicas(
+Result<HostSnapshot> HostRegistry::merge_replicas(
     std::span<const Result<proto::QueryResult>> replicas) {
   while (true) {
-    Result<StoredValues> stored = store_.read_prefix(kHostPrefix);
-    if (!stored) return forward_error(stored);
-    HostRecords hosts;
-    for (const auto& [name, entry] : *stored) {
-      if (hosts[name].ParseFromString(entry.value)) continue;
-      return make_error(
-          ErrorCode::kCorruption,
-          "the record of host '{}' at revision {} is not a valid protobuf message ({} bytes)", name,
-          entry.revision, entry.value.size());
-    }
+    Result<HostSnapshot> hosts = cache_.read_snapshot();
+    if (!hosts) return hosts;
     Transaction restoration;
     for (const Result<proto::QueryResult>& replica : replicas) {
       if (!replica) continue;
       for (const proto::HostRecord& host : replica->hosts()) {
-        if (host.version() <= hosts[host.name()].version() ||
+        if (host.version() <= hosts->get_host(host.name()).version() ||
             restoration.writes.size() + 1 == kMaxTransactionSize) {
           continue;
         }
-        restoration.expected_revisions[kHostPrefix + host.name()] = (*stored)[host.name()].revision;
+        restoration.expected_revisions[kHostPrefix + host.name()] =
+            hosts->get_host_revision(host.name());
         restoration.writes[kHostPrefix + host.name()] = host.SerializeAsString();
       }
     }
     if (restoration.writes.empty()) return hosts;
-    restoration.writes[kStateKey] = kPendingState;
-    if (const auto result = store_.commit_transaction(restoration); !result)
-      return forward_error(result);
+    restoration.writes[kHostStateKey] = kPendingState;
+    const Result<bool> is_committed = store_.commit_transaction(restoration);
+    if (!is_committed) return forward_error(is_committed);
+    if (!*is_committed) cache_.clear();
   }
-}
-
-Status HostRegistry::update_replica(const PoolLocator& pool, const proto::QueryResult& replica,
-                                    HostRecords hosts, Duration timeout) {
-  for (const proto::HostRecord& host : replica.hosts()) {
-    if (host.version() >= hosts[host.name()].version()) hosts.erase(host.name());
-  }
-  // A record that the pool refuses must not keep the revocations of other hosts from it.
-  Status first_error;
-  for (const auto& [name, host] : hosts) {
-    proto::Command command;
-    *command.mutable_access()->mutable_put_host() = host;
-    const Status status = pools_.execute_command(pool, command, timeout);
-    if (!status && status.error().is_retryable()) return status;
-    if (first_error) first_error = status;
-  }
-  return first_error;
 }
 
 }  // namespace pairstore

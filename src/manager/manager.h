@@ -1,9 +1,11 @@
 #pragma once
 
+#include "manager/access/access_metrics.h"
 #include "manager/catalog/change_executor.h"
 #include "manager/host_registry.h"
 #include "manager/known_pools.h"
 #include "manager/move_runner.h"
+#include "manager/pending_refusals.h"
 #include "manager/placer.h"
 #include "manager/recovering_store.h"
 
@@ -13,16 +15,17 @@ namespace pairstore {
 // would lose.
 struct Manager {
   Manager(ClusterConfig config, std::unique_ptr<KeyValueStore> key_value_store,
-          std::unique_ptr<UringRuntime> runtime, std::string directory = "")
+          std::unique_ptr<UringRuntime> runtime, const std::string& directory = "")
       : cluster_file(std::move(config)),
-        known_pools(std::move(directory)),
+        known_pools(directory),
         pools(std::move(runtime), std::bind_front(&KnownPools::add_pool, &known_pools)),
         unrecovered_store(*key_value_store),
         // Without managers, the store is new and private to one command.
         store(cluster_file.load_config().managers.empty()
                   ? std::move(key_value_store)
                   : std::make_unique<RecoveringStore>(cluster_file, std::move(key_value_store),
-                                                      pools)) {}
+                                                      pools)),
+        refusals(directory, catalog, pools) {}
 
   ClusterFile cluster_file;
   KnownPools known_pools;
@@ -37,6 +40,10 @@ struct Manager {
   RecordReplicator records{*store, pools, catalog};
   Placer placer{cluster_file, pools};
   MoveRunner moves{*store, pools, catalog, witness};
+  PendingRefusals refusals;
+  AccessMetrics access_metrics;
+  // Of the manager that this process runs. Empty in a command.
+  ManagerConfig node;
 };
 
 }  // namespace pairstore

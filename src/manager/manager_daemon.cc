@@ -26,6 +26,7 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
 
   Manager manager(cluster, create_etcd_store(cluster, node->name), std::move(*runtime),
                   node->directory);
+  manager.node = *node;
   ApiServer server(manager, *audit_log);
   const Reconciler reconciler(manager, process.get_logger());
   Status status = server.start_listening(add_tls_options(cluster, node->name, node->address));
@@ -50,8 +51,11 @@ Result<Json> handle_request_locally(const ClusterConfig& cluster, ApiRequest req
   if (!is_volume_route || request.method != "GET") {
     if (const Status status = check_administrator(cluster); !status) return forward_error(status);
   }
-  if (!is_volume_route && !request.path.starts_with("/v1/hosts") &&
-      !request.path.starts_with("/v1/pools")) {
+  const auto is_prefix = [&request](const char* path) { return request.path.starts_with(path); };
+  if (!is_volume_route &&
+      std::ranges::none_of(std::array{"/v1/hosts", "/v1/pools", "/v1/deleted-volumes", "/v1/groups",
+                                      "/v1/schedules"},
+                           is_prefix)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "this command needs a manager; add [[managers]] and [[etcd]] tables to {}",
                       cluster.path);

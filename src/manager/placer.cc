@@ -26,7 +26,8 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
     const uint64_t capacity_bytes = get_usable_capacity_bytes(
         status.space(), get_running_configuration(pool, status).pool.capacity_bytes);
     const double capacity = capacity_bytes;
-    const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes();
+    const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes() -
+                                 std::min(status.used_bytes(), status.space().deleted_bytes());
     samples[pool.get_pool().name] = {
         .is_online = views[index].get_server_index().has_value() &&
                      views[index].get_offline_reason().empty(),
@@ -39,6 +40,9 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
             status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0,
         .data_generation = views[index].record.data_generation(),
         .capacity_bytes = capacity_bytes};
+    for (const proto::ReplicationStatus& replication : status.protection().replications()) {
+      samples[pool.get_pool().name].replicated_volume_count += replication.volume_count();
+    }
   }
   co_return samples;
 }
@@ -82,6 +86,17 @@ std::map<std::string, uint64_t> Placer::list_data_generations() {
     if (sample.is_online && sample.data_generation != 0) generations[name] = sample.data_generation;
   }
   return generations;
+}
+
+std::map<std::string, uint64_t> Placer::count_replicated_volumes() {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [name, sample] : samples_) {
+    if (sample.is_online && sample.replicated_volume_count != 0) {
+      counts[name] = sample.replicated_volume_count;
+    }
+  }
+  return counts;
 }
 
 std::vector<PoolLocator> Placer::select_pools_with_space(const std::vector<PoolLocator>& candidates,

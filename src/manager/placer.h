@@ -13,6 +13,7 @@ struct PoolSample {
   uint64_t free_bytes = 0;                 // Neither used nor reserved.
   uint64_t data_generation = 0;            // Increases with each accepted data loss.
   std::optional<uint64_t> capacity_bytes;  // The usable one.
+  uint64_t replicated_volume_count = 0;
 };
 
 // Returns the index of the best of samples for a new volume. Requires that samples is not empty.
@@ -34,6 +35,8 @@ class Placer {
 
   // Of the online pools that have been rolled back, by pool name.
   std::map<std::string, uint64_t> list_data_generations();
+  // Of the online pools that have any, by pool name.
+  std::map<std::string, uint64_t> count_replicated_volumes();
 
  private:
   ClusterFile& cluster_file_;

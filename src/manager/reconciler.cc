@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "manager/access/revocation_witness.h"
+#include "manager/access/token_hosts.h"
 #include "manager/catalog/request_records.h"
 
 namespace pairstore {
@@ -36,6 +38,19 @@ Status repair_rolled_back_pools(Manager& manager,
   return status ? records_status : status;
 }
 
+// Another cluster creates the volumes of a replica in their pool, without a catalog entry.
+Status index_replicas(Manager& manager, std::map<std::string, uint64_t>& known_counts) {
+  const std::map<std::string, uint64_t> counts = manager.placer.count_replicated_volumes();
+  std::vector<PoolLocator> pools;
+  for (const auto& [name, count] : counts) {
+    if (known_counts[name] == count) continue;
+    if (const auto pool = manager.catalog.find_member_pool(name)) pools.push_back(*pool);
+  }
+  Status status = pools.empty() ? Status() : manager.catalog.copy_names(pools, kPoolTimeout);
+  if (status) known_counts = counts;
+  return status;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logger)) {
@@ -51,8 +66,12 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
             [&manager, records = std::string()]() mutable {
               return manager.records.synchronize_if_changed(records, kPoolTimeout);
             });
-  start_job("synchronize the records", std::chrono::minutes(1),
-            [&manager] { return manager.records.synchronize_pools(kPoolTimeout); });
+  start_job("synchronize the records", std::chrono::minutes(1), [&manager] {
+    const Status status = manager.records.synchronize_pools(kPoolTimeout);
+    return status ? publish_revocations(manager, kPoolTimeout) : status;
+  });
+  start_job("delete the hosts of revoked and expired tokens", kShortInterval,
+            [&manager] { return maintain_tokens(manager, kPoolTimeout); });
   start_job("renew the change counter of a new membership", kShortInterval,
             [&manager, version = std::string()]() mutable {
               return manager.witness.renew_counter(version, kPoolTimeout);
@@ -71,6 +90,10 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
             [&manager, generations = std::map<std::string, uint64_t>()]() mutable {
               return repair_rolled_back_pools(manager, generations);
             });
+  start_job("index new replicas", kShortInterval / 10,
+            [&manager, counts = std::map<std::string, uint64_t>()]() mutable {
+              return index_replicas(manager, counts);
+            });
   start_job("end the overlaps of credentials", kShortInterval,
             [&manager] { return manager.hosts.end_expired_overlaps(kPoolTimeout); });
   start_job("resolve intents", kShortInterval, [&manager, intents = StoredValues()]() mutable {
@@ -79,10 +102,11 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
   start_job("resume moves", kShortInterval, [&manager, move_ids = std::set<uint64_t>()]() mutable {
     return manager.moves.resume_abandoned_moves(move_ids, kPoolTimeout);
   });
-  start_job("synchronize the catalog", std::chrono::minutes(1), [&manager]() -> Status {
-    const Result<Membership> membership = manager.catalog.read_membership();
-    if (!membership) return forward_error(membership);
-    return manager.catalog.synchronize_pools(membership->list_member_pools(), kPoolTimeout);
+  start_job("synchronize the catalog", std::chrono::minutes(1),
+            [&manager] { return manager.catalog.synchronize_differing_pools(kPoolTimeout); });
+  start_job("store the pending refusals", kShortInterval, [&manager] {
+    manager.refusals.flush_refusals();
+    return Status();
   });
   start_job("expire request IDs", std::chrono::minutes(1),
             [expiry = RequestExpiry(*manager.store)]() mutable {

@@ -29,11 +29,21 @@ Result<std::vector<StoredValue>> RecoveringStore::read_keys(const std::vector<st
       level, [&](const StoreEpoch&) { return read_keys_and_id(keys); });
 }
 
-Result<StoredValues> RecoveringStore::read_prefix(const std::string& prefix) {
+Result<StoredValues> RecoveringStore::read_changes(const std::string& prefix,
+                                                   Revision known_revision) {
   return run_at_level<StoredValues>(get_read_level(prefix), [&](const StoreEpoch&) {
-    Result<StoredValues> values = store_->read_prefix(prefix);
+    Result<StoredValues> values = store_->read_changes(prefix, known_revision);
     const auto id = values ? read_keys_and_id({}) : forward_error(values);
     return id ? values : forward_error(id);
+  });
+}
+
+Result<size_t> RecoveringStore::count_keys(const std::string& first_key,
+                                           const std::string& end_key) {
+  return run_at_level<size_t>(get_read_level(first_key), [&](const StoreEpoch&) {
+    Result<size_t> count = store_->count_keys(first_key, end_key);
+    const auto id = count ? read_keys_and_id({}) : forward_error(count);
+    return id ? count : forward_error(id);
   });
 }
 
@@ -78,6 +88,7 @@ Result<std::vector<StoredValue>> RecoveringStore::read_keys_and_id(std::vector<s
     if (!values) return values;
     if (values->back().is_present()) {
       const std::scoped_lock lock(mutex_);
+      if (!store_id_.empty() && store_id_ != values->back().value) ++id_change_count_;
       store_id_ = std::move(values->back().value);
       values->pop_back();
       return values;

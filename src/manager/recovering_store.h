@@ -14,10 +14,11 @@ class RecoveringStore final : public KeyValueStore {
       : store_(std::move(store)), recovery_(cluster_file, *store_, pools) {}
 
   Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) override;
-  Result<StoredValues> read_prefix(const std::string& prefix) override;
+  Result<StoredValues> read_changes(const std::string& prefix, Revision known_revision) override;
+  Result<size_t> count_keys(const std::string& first_key, const std::string& end_key) override;
   Result<bool> commit_transaction(const Transaction& transaction) override;
   [[nodiscard]] uint64_t get_interruption_count() const override {
-    return store_->get_interruption_count();
+    return store_->get_interruption_count() + id_change_count_;
   }
 
  private:
@@ -34,6 +35,7 @@ class RecoveringStore final : public KeyValueStore {
   StoreRecovery recovery_;
   std::mutex mutex_;
   std::string store_id_;  // The last one that was read.
+  std::atomic<uint64_t> id_change_count_ = 0;
 };
 
 }  // namespace pairstore

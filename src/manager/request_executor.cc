@@ -2,6 +2,7 @@
 
 #include "manager/catalog/request_digests.h"
 #include "manager/catalog/request_records.h"
+#include "manager/routes/request_fence.h"
 #include "telemetry/audit/audit_log.h"
 
 namespace pairstore {
@@ -23,6 +24,16 @@ bool needs_digest_replicas(const Route& route) {
       [&route](const char* prefix) { return route.path.starts_with(prefix); });
 }
 
+// The check of the locks follows the lookup of a recorded response, which it must not contradict.
+Result<ApiResponse> call_route(Manager& manager, const Route& route, const ApiRequest& request) {
+  if (route.endangers_locked_data != nullptr && route.endangers_locked_data(request)) {
+    if (const Status status = check_no_locks_exist(manager, request); !status) {
+      return forward_error(status);
+    }
+  }
+  return route.handle(manager, request);
+}
+
 // True if the request has had an effect only under legacy_id, on a manager of an earlier release.
 Result<bool> is_legacy_request(Manager& manager, const ApiRequest& request,
                                const std::string& legacy_id) {
@@ -37,6 +48,11 @@ std::string encode_response(const ApiResponse& response) {
   return format_json({{"status", response.status}, {"body", response.body}});
 }
 
+ApiResponse decode_response(const std::string& encoding) {
+  const Json record = Json::parse(encoding);
+  return {.status = record.at("status"), .body = record.at("body")};
+}
+
 // A recorded response is valid even in a restored store, and `pool create` must work while no pool
 // answers. So the responses do not wait for the store to catch up.
 class RequestAttempt {
@@ -47,11 +63,11 @@ class RequestAttempt {
   // Returns nullopt if another attempt has interfered, and this must be called again.
   Result<std::optional<ApiResponse>> compute_response() {
     const Result<StoredValue> recorded = manager_.unrecovered_store.read_key(response_key_);
-    if (!recorded && route_.is_for_recovery) return route_.handle(manager_, request_);
+    if (!recorded && route_.is_for_recovery) return call_route(manager_, route_, request_);
     if (!recorded) return forward_error(recorded);
-    if (recorded->is_present()) {
-      const Json record = Json::parse(recorded->value);
-      return ApiResponse{.status = record.at("status"), .body = record.at("body")};
+    if (recorded->is_present()) return decode_response(recorded->value);
+    if (const auto pending = manager_.refusals.find_refusal(request_.id)) {
+      return decode_response(*pending);
     }
     const Result<ApiResponse> response = call_handler();
     if (response) {
@@ -66,16 +82,21 @@ class RequestAttempt {
     return record_refusal(response.error());
   }
 
-  // Does nothing for a success. No pool would otherwise know of a refusal.
-  void replicate_refusal(const ApiResponse& response) {
-    if (response.status < kMinClientErrorStatus || route_.is_for_recovery ||
-        digest_replicas_.find_digest(std::min(request_.timeout, 3 * kDigestTimeout)) != false) {
-      return;
+  // Keeps a refused request from running later: by a manager that was frozen in another attempt, or
+  // as a repetition after a loss of the store.
+  Status finalize_refusal(const ApiResponse& response) {
+    if (route_.is_for_recovery) {
+      if (route_.fence_attempts != nullptr) route_.fence_attempts(manager_, request_);
+      return {};
     }
     Error refusal = parse_response(response).error();
     refusal.message = mask_tokens(refusal.message).substr(0, kMaxReplicatedMessageSize);
-    digest_replicas_.store_digest(
-        make_request_record(response_key_, encode_response(make_error_response(refusal))));
+    const Status status =
+        manager_.refusals.store_refusal(request_.id, encode_response(make_error_response(refusal)),
+                                        std::min(request_.timeout, 3 * kDigestTimeout));
+    if (status) return {};
+    return make_error(ErrorCode::kUnavailable, "{}; this refusal cannot be recorded: {}",
+                      refusal.message, status.error().message);
   }
 
  private:
@@ -88,7 +109,7 @@ class RequestAttempt {
       if (!effect) return forward_error(effect);
       if (effect->empty()) return make_lost_response_error();
     }
-    return route_.handle(manager_, request_);
+    return call_route(manager_, route_, request_);
   }
 
   // If the response is not recorded, the request's effect still keeps it from running again.
@@ -110,9 +131,17 @@ class RequestAttempt {
     if (has_effect && !std::exchange(has_seen_effect_, true)) return std::nullopt;
     if (*has_changed_volume) refusal.message.insert(0, "the request has had an effect, but now ");
     const ApiResponse response = make_error_response(refusal);
-    const Result<bool> is_recorded =
-        record_response({.status = response.status, .body = mask_tokens(response.body)},
-                        {.expected_revisions = {{effect_key_, effect->revision}}});
+    Transaction conditions{.expected_revisions = {{effect_key_, effect->revision}}};
+    const Result<bool> is_only_attempt =
+        route_.fence_attempts != nullptr ? exclude_other_attempts(manager_, request_, conditions)
+                                         : true;
+    if (!is_only_attempt) {
+      return make_error(ErrorCode::kUnavailable, "{}; this refusal is not final: {}",
+                        refusal.message, is_only_attempt.error().message);
+    }
+    if (!*is_only_attempt) return std::nullopt;
+    const Result<bool> is_recorded = record_response(
+        {.status = response.status, .body = mask_tokens(response.body)}, std::move(conditions));
     if (!is_recorded) return forward_error(is_recorded);
     if (!*is_recorded) return std::nullopt;
     return response;
@@ -122,6 +151,9 @@ class RequestAttempt {
     transaction.expected_revisions[response_key_] = 0;
     transaction.writes[response_key_] = encode_response(response);
     transaction.writes[effect_key_] = std::nullopt;
+    if (route_.fence_attempts != nullptr) {
+      transaction.writes[kRequestAttemptPrefix + request_.id] = std::nullopt;
+    }
     return manager_.unrecovered_store.commit_transaction(transaction);
   }
 
@@ -139,11 +171,12 @@ class RequestAttempt {
 Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request,
                                     const std::string& legacy_id) {
   if (request.method == "GET") return route.handle(manager, request);
-  if (request.id.empty()) {
+  if (request.id.empty() || route.is_repeatable) {
     // No client can repeat it, but the manager repeats a transaction whose reply is lost.
     request.id = generate_random_hex(16);
-    return route.handle(manager, request);
+    return call_route(manager, route, request);
   }
+  request.attempt_id = generate_random_hex(8);
   std::shared_ptr<void> legacy_id_registration;
   if (legacy_id != request.id &&
       (route.path.starts_with("/v1/volumes") || route.path.starts_with("/v1/snapshots"))) {
@@ -160,7 +193,14 @@ Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiReq
     const Result<std::optional<ApiResponse>> response = attempt.compute_response();
     if (!response) return forward_error(response);
     if (!response->has_value()) continue;
-    attempt.replicate_refusal(**response);
+    if ((*response)->status >= kMinClientErrorStatus) {
+      if (const Status status = attempt.finalize_refusal(**response); !status) {
+        return forward_error(status);
+      }
+    } else if (!route.is_for_recovery) {
+      // The request may have created what an earlier refusal did not find.
+      manager.refusals.flush_refusals();
+    }
     return **response;
   }
   return make_error(ErrorCode::kUnavailable,

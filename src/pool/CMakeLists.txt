@@ -1,2 +1,2 @@
 pairstore_add_library(pool pairstore_pool_encryption pairstore_journal pairstore_store)
-pairstore_add_source_directories(pool access moves requests space state)
+pairstore_add_source_directories(pool access moves protection replicas requests space state)

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 #include "pool/journal_reserve.h"
-#include "pool/sector_reader.h"
 
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxPendingReadCount = 64;
-constexpr size_t kBlocksPerYield = 32;
 // The disks first serve the requests that have accumulated during the takeover.
 constexpr Duration kMaxStartDelay = std::chrono::milliseconds(30);
 // A journal that is inherited half full suggests slow disks, and its space must last that long.
@@ -20,10 +16,6 @@ constexpr Duration kSlowCheckpointDuration = std::chrono::seconds(30);
 constexpr double kMaxDeferringFillPriority = 0.8;
 // Outlasts the next two windows, one of which may fall short by chance.
 constexpr Duration kBurstDeferral = 3 * BurstDetector::kWindow;
-// Small generations share a checkpoint up to this size and share of the ring, so that it takes no
-// longer than that of a full generation.
-constexpr uint64_t kMaxMergedBytes = 4 * kMiB;
-constexpr uint64_t kMinMergedCheckpointsPerRing = 16;
 
 }  // namespace
 
@@ -42,8 +34,7 @@ void Checkpointer::request_checkpoint() {
 // The journal absorbs a burst, which then has the shelves and their links to itself.
 void Checkpointer::record_request(const HostRequest& request) {
   priority_.record_request(request);
-  if (request.opcode == HostOpcode::kWrite &&
-      bursts_.record_write(request.length, dependencies_.clock.get_wake_time()) &&
+  if (bursts_.record_request(request, dependencies_.clock.get_wake_time()) &&
       CheckpointPriority::get_fill_priority(dependencies_.state.get_ring()) <
           kMaxDeferringFillPriority) {
     record_probe("checkpoint.deferred");
@@ -86,149 +77,107 @@ Task<> Checkpointer::run_checkpoints() {
       if (!is_requested_ && !dependencies_.state.get_generations().back().has_records) continue;
       dependencies_.writer.seal_generation();
     }
-    const TimePoint start_time = start_time_.emplace(dependencies_.clock.get_time());
-    co_await checkpoint_oldest_generation();
-    dependencies_.last_duration = dependencies_.clock.get_time() - start_time;
+    start_time_ = dependencies_.clock.get_time();
+    co_await run_pipeline();
     start_time_.reset();
-    dependencies_.on_checkpoint();
   }
 }
 
-Task<> Checkpointer::checkpoint_oldest_generation() {
-  PoolState& state = dependencies_.state;
-  awaited_commit_offset_ = state.get_generations().front().end.offset;
+Task<> Checkpointer::run_pipeline() {
+  const std::deque<JournalGeneration>& generations = dependencies_.state.get_generations();
+  awaited_commit_offset_ = generations.front().end.offset;
   handle_commit();
   co_await condition_.wait_until([this] { return !awaited_commit_offset_; });
 
   record_probe("checkpoint.started");
-  CheckpointBatch batch = make_batch(/*merges_generations=*/true);
-  Result<std::string> root = co_await write_batch(batch);
-  while (!root) {
-    // The store retries after any error that a new batch would not correct.
-    PAIRSTORE_CHECK(root.error().code == ErrorCode::kStaleRequest);
-    record_probe("checkpoint.meets_journal_damage");
-    batch = make_batch(/*merges_generations=*/false);
-    co_await clear_damaged_blocks(batch);
-    root = co_await write_batch(batch);
+  auto checkpoint = create_checkpoint(generations.front(), /*merges_generations=*/true);
+  co_await checkpoint->assemble_partial_blocks();
+  Task<Result<std::string>> write = write_checkpoint(*checkpoint);
+  while (checkpoint) {
+    bool is_written = false;
+    const auto preparation = prepare_successor(*checkpoint, is_written);
+    Result<std::string> root = co_await write;
+    is_written = true;
+    condition_.notify_all();
+    std::unique_ptr<PreparedCheckpoint> repeated;
+    while (!root) {
+      // The store retries after any error that a new batch would not correct.
+      PAIRSTORE_CHECK(root.error().code == ErrorCode::kStaleRequest);
+      record_probe("checkpoint.meets_journal_damage");
+      repeated = create_checkpoint(generations.front(), /*merges_generations=*/false);
+      co_await repeated->clear_damaged_blocks();
+      co_await repeated->assemble_partial_blocks();
+      root = co_await write_checkpoint(*repeated);
+    }
+    const Task<> commit = commit_checkpoint(repeated ? *repeated : *checkpoint, std::move(*root));
+    std::unique_ptr<PreparedCheckpoint> successor = co_await preparation;
+    if (repeated) successor.reset();  // The repeated checkpoint may have fewer generations.
+    if (successor) {
+      record_probe("checkpoint.started");
+      record_probe("checkpoint.prepared_early");
+      write = write_checkpoint(*successor);
+    }
+    co_await commit;
+    checkpoint = std::move(successor);
   }
-
-  const JournalPosition end = state.get_generations()[batch.later_batches.size()].end;
-  record_probe("checkpoint.written");
-  co_await dependencies_.replication.commit_checkpoint(end, *root);
-  record_probe("checkpoint.committed");
-  dependencies_.store.confirm_checkpoint();
-  PAIRSTORE_CHECK(state.release_checkpoint(end));
 }
 
-CheckpointBatch Checkpointer::make_batch(bool merges_generations) {
-  const JournalRing& ring = dependencies_.state.get_ring();
+const JournalGeneration* Checkpointer::find_successor(const PreparedCheckpoint& checkpoint) const {
   const std::deque<JournalGeneration>& generations = dependencies_.state.get_generations();
-  CheckpointBatch batch = generations.front().index.make_batch(ring);
-  const uint64_t max_bytes =
-      std::min(kMaxMergedBytes, ring.get_capacity() / kMinMergedCheckpointsPerRing);
-  const uint64_t max_end_offset =
-      std::min(dependencies_.replication.get_committed_position().offset,
-               ring.get_tail().offset + max_bytes);
-  // Partial writes allocate more in the store than they take in the ring.
-  uint64_t allocation_bytes = generations.front().allocation_bytes;
-  for (size_t index = 1; merges_generations && index + 1 < generations.size(); ++index) {
-    allocation_bytes += generations[index].allocation_bytes;
-    if (generations[index].end.offset > max_end_offset || allocation_bytes > max_bytes) break;
-    CheckpointBatch later = generations[index].index.make_batch(ring);
-    // A partial block can inherit sectors only from a version that the store has committed.
-    if (std::ranges::find(later.writes, nullptr, &BlockWrite::data) != later.writes.end()) break;
-    record_probe("checkpoint.generation_merged");
-    batch.later_batches.push_back(std::move(later));
-  }
-  batch.metadata_pages = generations[batch.later_batches.size()].metadata.list_parts();
-  batch.feature_level = dependencies_.replication.get_pool_feature_level();
-  batch.priority = priority_.choose_priority(ring);
-  return batch;
+  const auto open_generation = std::prev(generations.end());
+  const auto last = std::ranges::find(generations.begin(), open_generation, checkpoint.get_end(),
+                                      &JournalGeneration::end);
+  if (std::distance(last, open_generation) < 2) return nullptr;
+  const JournalGeneration& next = *std::next(last);
+  const bool is_ready =
+      next.end.offset <= dependencies_.replication.get_committed_position().offset &&
+      next.allocation_bytes >= get_max_merged_bytes(dependencies_.state.get_ring()) / 2;
+  return is_ready ? &next : nullptr;
 }
 
-Task<Result<std::string>> Checkpointer::write_batch(CheckpointBatch& batch) {
-  const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
-  deallocate_zero_blocks(batch, assembled_blocks.size() / kBlockSize);
+Task<std::unique_ptr<PreparedCheckpoint>> Checkpointer::prepare_successor(
+    const PreparedCheckpoint& checkpoint, const bool& is_written) {
+  // This also wakes at each seal. A generation that is committed later is found after the write.
+  co_await condition_.wait_until(
+      [&] { return is_written || find_successor(checkpoint) != nullptr; });
+  const JournalGeneration* generation = find_successor(checkpoint);
+  if (generation == nullptr) co_return nullptr;
+  auto successor = create_checkpoint(*generation, /*merges_generations=*/true);
+  co_await successor->assemble_partial_blocks();
+  // A block that cannot be assembled needs its predecessor as a base in the store.
+  if (successor->has_damage()) successor.reset();
+  co_return successor;
+}
+
+std::unique_ptr<PreparedCheckpoint> Checkpointer::create_checkpoint(const JournalGeneration& first,
+                                                                    bool merges_generations) {
+  const uint64_t max_end_offset =
+      merges_generations ? dependencies_.replication.get_committed_position().offset : 0;
+  return std::make_unique<PreparedCheckpoint>(dependencies_.clock, dependencies_.state,
+                                              dependencies_.store, first, max_end_offset,
+                                              dependencies_.replication.get_pool_feature_level());
+}
+
+Task<Result<std::string>> Checkpointer::write_checkpoint(PreparedCheckpoint& checkpoint) {
+  CheckpointBatch& batch = checkpoint.get_batch();
+  batch.priority = priority_.choose_priority(dependencies_.state.get_ring());
   if (is_mutation_enabled("journal-verification")) {
     for (BlockWrite& write : batch.writes) write.checksum.reset();
+    batch.find_checksum = nullptr;
   }
-  co_return co_await dependencies_.store.write_checkpoint(batch);
+  return dependencies_.store.write_checkpoint(batch);
 }
 
-Task<> Checkpointer::clear_damaged_blocks(CheckpointBatch& batch) {
-  size_t checked_count = 0;
-  for (BlockWrite& write : batch.writes) {
-    if (write.data != nullptr &&
-        (!write.checksum || !is_checksum_correct({write.data, kBlockSize}, *write.checksum))) {
-      write.data = nullptr;
-    }
-    if (++checked_count % kBlocksPerYield == 0) co_await yield_to_event_loop(dependencies_.clock);
-  }
-}
-
-SectorMask Checkpointer::find_unwritten_sectors(const BlockWrite& write) const {
-  BlockRefs refs{};
-  dependencies_.state.get_generations().front().index.resolve_block(write.volume_id,
-                                                                    write.block_index, refs);
-  return get_absent_sectors(refs);
-}
-
-Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
-  const auto partial_writes = std::ranges::partition(
-      batch.writes, [](const BlockWrite& write) { return write.data != nullptr; });
-  // The batch is in hash table order, which differs between runs.
-  std::ranges::sort(partial_writes, {}, &BlockWrite::get_key);
-  // It grows block by block, because clearing all of it at once would hold the loop.
-  Bytes blocks;
-  blocks.reserve(partial_writes.size() * kBlockSize);
-  const SectorChecksum algorithm = select_sector_checksum(batch.feature_level);
-  size_t assembled_count = 0;
-  for (BlockWrite& write : partial_writes) {
-    co_await condition_.wait_until([this] { return pending_read_count_ < kMaxPendingReadCount; });
-    blocks.resize(++assembled_count * kBlockSize);
-    const auto block = std::span(blocks).last(kBlockSize);
-    ++pending_read_count_;
-    read_sectors(dependencies_.state, dependencies_.store,
-                 {.volume_id = write.volume_id,
-                  .offset = write.block_index * kBlockSize,
-                  .length = kBlockSize,
-                  .generation_count = 1,
-                  .blocks = block,
-                  .lost_sectors = &write.lost_sectors},
-                 [this, &write, block, algorithm](const Status& status) {
-                   write.data = block.data();
-                   write.checksum = compute_data_checksum(algorithm, block);
-                   if (!status) write.inherited_sectors = find_unwritten_sectors(write);
-                   --pending_read_count_;
-                   condition_.notify_all();
-                 });
-    if (assembled_count % kBlocksPerYield == 0) co_await yield_to_event_loop(dependencies_.clock);
-  }
-  co_await condition_.wait_until([this] { return pending_read_count_ == 0; });
-  co_return blocks;
-}
-
-void Checkpointer::deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) {
-  const IndexGeneration& index = dependencies_.state.get_generations().front().index;
-  const auto get_range_key = [](const BlockRange& range) {
-    return std::pair(range.volume_id, range.first_block);
-  };
-  deallocated_blocks_.clear();
-  auto kept_end = batch.writes.end() - static_cast<ptrdiff_t>(assembled_count);
-  for (const BlockWrite& write : std::span(batch.writes).last(assembled_count)) {
-    if ((write.inherited_sectors | write.lost_sectors) != 0 ||
-        !index.has_only_zeroes(write.volume_id, write.block_index) ||
-        !is_all_zero({write.data, kBlockSize})) {
-      *kept_end++ = write;
-    } else if (!index.is_zeroed(write.get_key())) {
-      deallocated_blocks_.push_back({write.volume_id, write.block_index, 1});
-    }
-  }
-  batch.writes.erase(kept_end, batch.writes.end());
-  std::vector<BlockRange>& ranges = batch.zeroed_ranges;
-  const auto first_added =
-      ranges.insert(ranges.end(), deallocated_blocks_.begin(), deallocated_blocks_.end());
-  std::ranges::inplace_merge(ranges, first_added, {}, get_range_key);
+Task<> Checkpointer::commit_checkpoint(PreparedCheckpoint& checkpoint, std::string root) {
+  record_probe("checkpoint.written");
+  co_await dependencies_.replication.commit_checkpoint(checkpoint.get_end(), std::move(root));
+  record_probe("checkpoint.committed");
+  dependencies_.store.confirm_checkpoint();
+  PAIRSTORE_CHECK(dependencies_.state.release_checkpoint(checkpoint.get_end()));
+  const TimePoint now = dependencies_.clock.get_time();
+  dependencies_.last_duration = now - *std::exchange(start_time_, now);
+  deallocated_blocks_ = checkpoint.get_deallocated_blocks();
+  dependencies_.on_checkpoint();
 }
 
 }  // namespace pairstore

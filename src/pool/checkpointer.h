@@ -3,11 +3,14 @@
 #include "pool/burst_detector.h"
 #include "pool/checkpoint_priority.h"
 #include "pool/journal_writer.h"
+#include "pool/prepared_checkpoint.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
 
-// Writes each sealed generation to the store, commits the new root and frees the journal.
+// Writes each sealed generation to the store, commits the new root and frees the journal. Under
+// load these steps overlap: a generation is prepared while its predecessor is written, and is
+// written while that is committed.
 class Checkpointer {
  public:
   struct Dependencies {
@@ -47,30 +50,28 @@ class Checkpointer {
  private:
   [[nodiscard]] bool has_sealed_generation() const;
   Task<> run_checkpoints();
-  Task<> checkpoint_oldest_generation();
-  // Returns the sectors of the block that the oldest generation leaves as they are in the store.
-  [[nodiscard]] SectorMask find_unwritten_sectors(const BlockWrite& write) const;
-  // Returns the oldest generation's batch. With merges_generations, later_batches has the small
-  // committed generations that follow it: each volume operation after a write starts one.
-  CheckpointBatch make_batch(bool merges_generations);
-  Task<Result<std::string>> write_batch(CheckpointBatch& batch);
-  // Removes the data of the blocks that do not match their checksums, so that they are assembled.
-  Task<> clear_damaged_blocks(CheckpointBatch& batch);
-  // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.
-  Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
-  // Turns those of the batch's last assembled_count writes that zeroing has left all zero into
-  // zeroed ranges, so that they take no space.
-  void deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count);
+  // Checkpoints the oldest generation, and each further one that is ready in time to overlap.
+  Task<> run_pipeline();
+  // Returns the generation after checkpoint if it is sealed, committed, and too large to gain from
+  // sharing a checkpoint with later ones. Otherwise returns null.
+  [[nodiscard]] const JournalGeneration* find_successor(const PreparedCheckpoint& checkpoint) const;
+  // Returns null unless find_successor() has a result before is_written is set, and that generation
+  // meets no damage.
+  Task<std::unique_ptr<PreparedCheckpoint>> prepare_successor(const PreparedCheckpoint& checkpoint,
+                                                              const bool& is_written);
+  std::unique_ptr<PreparedCheckpoint> create_checkpoint(const JournalGeneration& first,
+                                                        bool merges_generations);
+  Task<Result<std::string>> write_checkpoint(PreparedCheckpoint& checkpoint);
+  Task<> commit_checkpoint(PreparedCheckpoint& checkpoint, std::string root);
 
   Dependencies dependencies_;
   CheckpointPriority priority_;
   BurstDetector bursts_;
   bool is_requested_ = false;
   std::optional<uint64_t> awaited_commit_offset_;
-  size_t pending_read_count_ = 0;
   std::vector<BlockRange> deallocated_blocks_;  // One block each, sorted.
-  std::optional<TimePoint> start_time_;
-  Duration assumed_duration_;  // Until the duration of a checkpoint is known.
+  std::optional<TimePoint> start_time_;  // Since when the oldest checkpoint has been the oldest.
+  Duration assumed_duration_;            // Until the duration of a checkpoint is known.
   Condition condition_;
   Task<> task_;
 };

@@ -17,61 +17,62 @@ constexpr uint64_t kReservedBytes = kBlockSize;
 // The disk log pads each request's records to a block.
 constexpr uint64_t kMaxDeletionReserveBytes = 16 * kBlockSize;
 constexpr uint64_t kDeletionReserveDivisor = 64;
-// One ObservedRange record, and the padding of the group before it.
-constexpr uint64_t kReadReserveBytes = 2 * kBlockSize;
 
 // A record of a few bytes can leave two blocks for the checkpoint to complete.
 uint64_t get_generation_size(const JournalGeneration& generation, uint64_t end_offset) {
   return std::max(end_offset - generation.begin_offset, generation.allocation_bytes);
 }
 
-// Returns the name of a part of command that needs feature level 3, or null if it has none.
-const char* find_third_level_feature(const proto::JournalCommand& command) {
+// A part that a command may have, and the feature that a pool needs to store it.
+struct CommandPart {
+  bool is_present;
+  Feature feature;
+  std::string_view name;
+};
+
+Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
+  if (level == kSupportedFeatureLevel) return {};
   const proto::Command& host_command = command.host_command();
   const proto::AccessCommand& access = host_command.access();
   const proto::HostRecord& host =
       access.has_put_host() ? access.put_host() : access.map_volume().host();
   const auto& moved_access = host_command.move().put_image().item().access();
-  if (host.has_aliases()) return "overlapping credentials";
-  if (!host.iqns().empty()) return "a host's IQNs";
-  if (host.allows_multiple_addresses()) return "a host's multiple addresses";
-  if (host.requires_tls()) return "a host's TLS requirement";
-  if (command.has_persistent_reservation() || access.has_clear_persistent_reservation() ||
-      moved_access.has_persistent_reservation()) {
-    return "persistent reservations";
-  }
-  if (host_command.has_put_manager_record() || host_command.has_success_record()) {
-    return "manager records";
-  }
-  if (has_writer_identities(moved_access)) return "the writers of this volume";
-  if (needs_third_feature_level(host_command.move())) return "paged moves";
-  return nullptr;
-}
-
-// The same for feature level 4.
-const char* find_fourth_level_feature(const proto::JournalCommand& command) {
-  if (command.host_command().request_digest() != 0) return "request digests";
-  if (needs_fourth_feature_level(command.host_command().move())) return "moves of version 4";
-  if (command.has_applied_comparison()) return "applied comparisons";
-  if (command.has_delivered_replies()) return "delivered replies";
-  if (command.has_observed_range()) return "observed ranges";
-  if (command.host_command().access().confirm_partner_path().boot_id() != 0) {
-    return "the boot IDs of partner paths";
-  }
-  if (command.has_stock_logins()) return "logins of stock hosts";
-  return nullptr;
-}
-
-Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
-  for (const auto& [required_level, find_feature] :
-       {std::pair(kThirdFeatureLevel, &find_third_level_feature),
-        std::pair(kFourthFeatureLevel, &find_fourth_level_feature)}) {
-    const char* feature = level < required_level ? find_feature(command) : nullptr;
-    if (feature == nullptr) continue;
+  const std::initializer_list<CommandPart> parts = {
+      {host.has_aliases(), Feature::kHostAttributes, "overlapping credentials"},
+      {!host.iqns().empty(), Feature::kHostAttributes, "a host's IQNs"},
+      {host.allows_multiple_addresses(), Feature::kHostAttributes, "a host's multiple addresses"},
+      {host.requires_tls(), Feature::kHostAttributes, "a host's TLS requirement"},
+      {!host.labels().empty() || !host.group_name().empty(), Feature::kLabels,
+       "a host's labels and group"},
+      {command.has_persistent_reservation() || access.has_clear_persistent_reservation() ||
+           moved_access.has_persistent_reservation(),
+       Feature::kPersistentReservations, "persistent reservations"},
+      {host_command.has_put_manager_record() || host_command.has_success_record(),
+       Feature::kManagerRecords, "manager records"},
+      {has_writer_identities(moved_access), Feature::kTypedWriters, "the writers of this volume"},
+      {needs_paged_moves(host_command.move()), Feature::kPagedMoves, "paged moves"},
+      {host_command.request_digest() != 0, Feature::kRequestDigests, "request digests"},
+      {needs_safe_reverts(host_command.move()), Feature::kSafeReverts, "moves of version 4"},
+      {command.has_applied_comparison(), Feature::kRetryRecords, "applied comparisons"},
+      {command.has_delivered_replies(), Feature::kRetryRecords, "delivered replies"},
+      {access.confirm_partner_path().boot_id() != 0, Feature::kStrictFences,
+       "the boot IDs of partner paths"},
+      {access.attach_volume().has_gateway_start(), Feature::kSingleWriters, "gateway starts"},
+      {command.has_stock_logins(), Feature::kStockLogins, "logins of stock hosts"},
+      {host_command.has_protection() || host_command.delete_volume().is_retained() ||
+           host_command.create_snapshot().lock_seconds() != 0 ||
+           host_command.move().start_round().carries_protection(),
+       Feature::kProtection, "deleted volumes, locks, groups and schedules"},
+      {host.is_remote() || host_command.create_snapshot().has_recovery_point() ||
+           host_command.delete_snapshot().is_pruning(),
+       Feature::kRemoteReplication, "replications"},
+  };
+  for (const auto& [is_present, feature, name] : parts) {
+    if (!is_present || supports_feature(level, feature)) continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "the pool is at feature level {}, and stores {} from level {}; upgrade both "
                       "of its controllers",
-                      level, feature, required_level);
+                      level, name, get_required_level(feature));
   }
   return {};
 }
@@ -97,13 +98,7 @@ bool JournalWriter::has_space(uint64_t payload_size, bool is_for_deletion) const
       is_for_deletion
           ? 0
           : std::min(kMaxDeletionReserveBytes, ring_.get_capacity() / kDeletionReserveDivisor);
-  const uint64_t read_reserve_bytes = state_.get_comparisons().is_empty() ? 0 : kReadReserveBytes;
-  return ring_.get_append_size(payload_size) + reserve_bytes + read_reserve_bytes <=
-         get_available_bytes();
-}
-
-bool JournalWriter::has_space_for_read(uint64_t payload_size) const {
-  return ring_.get_append_size(payload_size) <= get_available_bytes();
+  return ring_.get_append_size(payload_size) + reserve_bytes <= get_available_bytes();
 }
 
 uint64_t JournalWriter::get_checkpoint_size() const {
@@ -123,9 +118,10 @@ bool JournalWriter::needs_boundary(const proto::Command& command) const {
 }
 
 Status JournalWriter::append_record(RecordHeader header,
-                                    absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
+                                    absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                                    std::span<const uint32_t> sector_checksums) {
   header.epoch = epoch_;
-  Status status = state_.apply_record(ring_.append_record(header, fill_payload));
+  Status status = state_.apply_record(ring_.append_record(header, fill_payload, sector_checksums));
   if (header.type == RecordType::kCommand) append_command_result(status);
   // Under backpressure, larger checkpoints spread their fixed costs over more writes.
   const uint64_t size_limit = ring_.is_half_full() ? 2 * generation_size_ : generation_size_;
@@ -166,7 +162,7 @@ void JournalWriter::begin_lifetime() {
 }
 
 void JournalWriter::begin_typed_writers() {
-  if (!has_feature_level(kThirdFeatureLevel) || state_.get_access().has_typed_writers()) return;
+  if (!has_feature(Feature::kTypedWriters) || state_.get_access().has_typed_writers()) return;
   proto::JournalCommand command;
   command.mutable_writer_record()->mutable_begin_typed_writers();
   PAIRSTORE_CHECK(append_encoded_command({}, command.SerializeAsString()));

@@ -17,21 +17,23 @@ class JournalWriter {
   // If false, a sealed generation exists, whose checkpoint will free space.
   // The last part of the ring is only for deletions, which may be what lets checkpoints succeed.
   [[nodiscard]] bool has_space(uint64_t payload_size, bool is_for_deletion = false) const;
-  // For the record that a read waits for. It has a reserve that not even deletions can use.
-  [[nodiscard]] bool has_space_for_read(uint64_t payload_size) const;
 
   // The backlog that the next checkpoint removes, and at least that of one full generation.
   [[nodiscard]] uint64_t get_checkpoint_size() const;
   // False if the command would end a generation early, and too many of those await a checkpoint.
   [[nodiscard]] bool has_generation_for(const proto::Command& command) const;
 
-  [[nodiscard]] bool has_feature_level(FeatureLevel level) const {
-    return replication_.get_pool_feature_level() >= level;
+  [[nodiscard]] bool has_feature(Feature feature) const {
+    return supports_feature(replication_.get_pool_feature_level(), feature);
   }
 
   // Appending returns the result of the record's request, and requires has_space().
-  Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
+  Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload,
+                       std::span<const uint32_t> sector_checksums = {});
   Status append_command(RecordHeader header, const proto::JournalCommand& command);
+
+  // Call after a request's last record.
+  void finish_request() { replication_.flush_large_batch(); }
 
   // Journals the lifetime unless the pool is in it already. Every command does this first.
   // Requires has_space().

@@ -9,12 +9,20 @@ proto::LossCause encode_loss_cause(LostRange::Cause cause) {
                                                    : proto::LOSS_CAUSE_DESTROYED;
 }
 
+// Returns an empty name for a hidden volume of a move.
+std::string get_listed_name(const Volume& volume) {
+  const proto::VolumeProtection& protection = volume.protection();
+  return protection.has_deletion() ? protection.deletion().item().name() + " (deleted)"
+                                   : volume.name();
+}
+
 // Calls visitor(volume, range) with each range, clipped to its volume.
 template <typename Visitor>
 void visit_volume_losses(const LossReport& report, const VolumeCatalog& catalog, Visitor visitor) {
   for (LostRange range : report.ranges) {
     const Volume* volume = catalog.find_by_id(range.volume_id);
-    if (volume == nullptr || volume->name().empty() || range.offset >= volume->size_bytes())
+    if (volume == nullptr || get_listed_name(*volume).empty() ||
+        range.offset >= volume->size_bytes())
       continue;
     range.length = std::min(range.length, volume->size_bytes() - range.offset);
     visitor(*volume, range);
@@ -27,8 +35,8 @@ proto::LossList list_volume_losses(const LossReport& report, const VolumeCatalog
   proto::LossList list;
   list.set_is_truncated(report.is_truncated);
   visit_volume_losses(report, catalog, [&list](const Volume& volume, const LostRange& range) {
-    if (list.volumes().empty() || list.volumes().rbegin()->name() != volume.name()) {
-      list.add_volumes()->set_name(volume.name());
+    if (list.volumes().empty() || list.volumes().rbegin()->name() != get_listed_name(volume)) {
+      list.add_volumes()->set_name(get_listed_name(volume));
     }
     proto::LossList::Range& encoded = *list.mutable_volumes()->rbegin()->add_ranges();
     encoded.set_offset(range.offset);

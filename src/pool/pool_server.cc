@@ -28,12 +28,18 @@ PoolServer::PoolServer(Dependencies dependencies)
                            space_.handle_checkpoint();
                            scheduler_.handle_checkpoint();
                          }}),
+      purger_({.pool = dependencies.pool.get_pool(),
+               .state = dependencies.state,
+               .writer = writer_,
+               .store = dependencies.store,
+               .logger = dependencies.logger.make_event_logger("protection")}),
       space_({.clock = dependencies.clock,
               .pool = dependencies.pool,
               .state = dependencies.state,
               .writer = writer_,
               .store = dependencies.store,
               .checkpointer = checkpointer_,
+              .purger = purger_,
               .on_lookup = [this] { scheduler_.schedule_retry(); }}),
       space_reporter_({.clock = dependencies.clock,
                        .pool = dependencies.pool.get_pool(),
@@ -47,7 +53,17 @@ PoolServer::PoolServer(Dependencies dependencies)
                 dependencies.logger),
       arbiter_(dependencies.pool, dependencies.state, sessions_, writer_, dependencies.logger),
       exports_(dependencies.clock, dependencies.state.get_exports()),
+      protection_({.clock = dependencies.clock,
+                   .settings = dependencies.pool.get_settings().protection,
+                   .state = dependencies.state,
+                   .writer = writer_,
+                   .space = space_,
+                   .purger = purger_,
+                   .exports = exports_,
+                   .is_paused = [this] { return sessions_.is_paused(); },
+                   .logger = dependencies.logger.make_event_logger("protection")}),
       overlaps_({.clock = dependencies.clock,
+                 .shelf_unix_time = dependencies.shelf_unix_time,
                  .hosts = dependencies.state.get_access().get_hosts(),
                  .records = dependencies.state.get_manager_records(),
                  .writer = writer_,
@@ -65,6 +81,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .checkpointer = checkpointer_,
                      .space = space_,
                      .tracker = exports_,
+                     .replications = protection_.get_replications(),
                      .replies = replies_,
                      .replication = dependencies.replication}),
       comparisons_(dependencies.state, dependencies.store, cipher_,
@@ -73,13 +90,21 @@ PoolServer::PoolServer(Dependencies dependencies)
                                replies_),
       retries_({.clock = dependencies.clock,
                 .state = dependencies.state,
-                .sessions = sessions_,
                 .writer = writer_,
                 .cipher = cipher_,
                 .on_change = [this] { scheduler_.schedule_retry(); }}),
-      read_path_(dependencies.pool.get_pool().name, dependencies.state, dependencies.store, cipher_,
-                 replies_, space_reporter_, dependencies.replication, retries_),
+      read_path_({.clock = dependencies.clock,
+                  .epoch = dependencies.epoch,
+                  .key = dependencies.key,
+                  .state = dependencies.state,
+                  .store = dependencies.store,
+                  .replies = replies_,
+                  .space = space_reporter_,
+                  .replication = dependencies.replication,
+                  .on_journal_space = [this] { handle_journal_space(); }}),
       write_path_({.pool = dependencies.pool,
+                   .epoch = dependencies.epoch,
+                   .key = dependencies.key,
                    .state = dependencies.state,
                    .sessions = sessions_,
                    .arbiter = arbiter_,
@@ -88,6 +113,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                    .cipher = cipher_,
                    .replies = replies_,
                    .exports = exports_,
+                   .protection = protection_,
                    .comparisons = comparisons_,
                    .retries = retries_,
                    .persistent_reservations = persistent_reservations_}),
@@ -105,6 +131,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       dependencies.lifetime.data_generation() != state_.get_exports().get_data_generation() ||
       (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0));
   try_begin_lifetime();
+  overlaps_.end_expired_overlaps();
 }
 
 void PoolServer::try_begin_lifetime() {
@@ -227,6 +254,7 @@ void PoolServer::set_writes_paused(bool is_paused) {
 }
 
 void PoolServer::handle_replication_progress() {
+  read_path_.handle_replication_progress();
   replies_.send_ready_replies();
   checkpointer_.handle_commit();
   overlaps_.update_deadlines();

@@ -24,6 +24,7 @@ class PoolServer {
     Replication& replication;
     ReplySink& reply_sink;
     Logger logger;
+    Duration shelf_unix_time{};  // See OverlapExpiry::Dependencies.
   };
 
   explicit PoolServer(Dependencies dependencies);
@@ -34,6 +35,10 @@ class PoolServer {
   // Requires a valid request. A borrowed payload need not outlive the call. Returns true if the
   // request waits for its volume's limit, and its reply will have is_exempt_from_flow_control.
   bool handle_request(const RequestContext& context, RequestPayload payload);
+  // For each thread's WritePreparer. Returns the same object until the parameters change.
+  const std::shared_ptr<const WriteParameters>& get_write_parameters() {
+    return write_path_.get_write_parameters();
+  }
   // Drops the connection's requests that still wait for admission. Each is answered with kCancelled
   // after the call has returned, and is not charged to its volume's limit.
   void cancel_requests(uint64_t connection_id) {
@@ -61,6 +66,10 @@ class PoolServer {
     persistent_reservations_.set_unit_reservation_query(std::move(is_unit_reserved));
   }
 
+  void set_copy_job_executor(CopyJobExecutor executor) {
+    move_queries_.set_copy_job_executor(std::move(executor));
+  }
+
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   // JournalRing::get_usable_bytes() has grown without a checkpoint.
   void handle_journal_space() { scheduler_.schedule_retry(); }
@@ -70,6 +79,9 @@ class PoolServer {
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
   [[nodiscard]] proto::PoolSpace describe_space() const { return space_reporter_.describe_space(); }
+  [[nodiscard]] proto::ProtectionStatus describe_protection() const {
+    return protection_.describe_protection();
+  }
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const {
     return read_path_.get_volume_used_bytes(volume_id);
   }
@@ -86,12 +98,14 @@ class PoolServer {
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
+  VolumePurger purger_;
   SpaceAccount space_;
   SpaceReporter space_reporter_;
   FenceReporter fence_reporter_;
   HostSessions sessions_;
   WriterArbiter arbiter_;
   ExportTracker exports_;
+  ProtectionService protection_;
   OverlapExpiry overlaps_;
   MoveQueryHandler move_queries_;
   ComparisonTable comparisons_;

@@ -14,6 +14,8 @@ class Replication {
 
   // Replicates the journal up to its head, at the end of this event loop iteration.
   virtual void request_commit() = 0;
+  // May start that at once, and append padding. Call between two requests.
+  virtual void flush_large_batch() {}
   // The records up to this position survive the loss of either controller.
   [[nodiscard]] virtual const JournalPosition& get_committed_position() const = 0;
   // The pool's level, which both controllers support and a shelf majority has recorded.

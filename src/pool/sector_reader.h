@@ -1,7 +1,6 @@
 #pragma once
 
-#include "pool/encryption/block_cipher.h"
-#include "pool/state/pool_state.h"
+#include "pool/sector_sources.h"
 
 namespace pairstore {
 
@@ -16,13 +15,7 @@ struct SectorRead {
   // For a read of one block. If set, it receives the journal's sectors that have no intact copy,
   // and those do not fail the read.
   SectorMask* lost_sectors = nullptr;
-  // Unless it is empty, a successful read decrypts the blocks. It has one cipher for each thread
-  // index of StoreRead::transform.
-  std::span<BlockCipher> ciphers;
-  VolumeId lineage_id = 0;
 };
-
-SectorMask get_absent_sectors(const BlockRefs& refs);
 
 // Reads sectors from the journal where it has them, and otherwise from the store. on_complete may
 // run inside the call. Returns the journal offset that must be committed before the data is valid.

@@ -31,13 +31,27 @@ Error decode_error_frame(ByteSpan body, bool is_authenticated) {
 class FramedConnection final : public Connection, private StreamHandler {
  public:
   FramedConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const Endpoint& endpoint)
-      : stream_(std::move(stream)),
+      : runtime_(runtime),
+        stream_(std::move(stream)),
         server_address_(endpoint.address),
         principal_(endpoint.principal),
         handshake_(std::make_unique<Handshake>(runtime, endpoint)),
         close_timer_(runtime.create_timer([this] { handle_close_timer(); })) {
     stream_->set_handler(*this);
     close_timer_->start(kHandshakeTimeout);
+  }
+
+  // Continues an accepted connection, whose stream is paused.
+  FramedConnection(Runtime& runtime, std::unique_ptr<Stream> stream, Address server_address,
+                   Principal principal)
+      : runtime_(runtime),
+        stream_(std::move(stream)),
+        server_address_(std::move(server_address)),
+        principal_(std::move(principal)),
+        close_timer_(runtime.create_timer([this] { handle_close_timer(); })) {
+    limit_received_frames();
+    stream_->set_handler(*this);
+    stream_->set_reading_paused(false);
   }
 
   void start_as_client(Service service) { write_frame(handshake_->start_as_client(service)); }
@@ -88,7 +102,23 @@ class FramedConnection final : public Connection, private StreamHandler {
     return stream_ ? stream_->get_peer_host() : "";
   }
 
+  std::optional<PortableConnection> release() override {
+    if (!is_established()) return std::nullopt;
+    std::string peer_host = stream_->get_peer_host();
+    stream_->set_reading_paused(true);
+    std::unique_ptr<PortableStream> stream = runtime_.release_stream(stream_);
+    if (!stream) {
+      stream_->set_reading_paused(is_paused_);
+      return std::nullopt;
+    }
+    return PortableConnection{std::move(stream), server_address_, principal_, std::move(peer_host)};
+  }
+
  private:
+  void limit_received_frames() {
+    if (!principal_.is_administrator()) max_body_size_ = kMaxHostFrameBodySize;
+  }
+
   [[nodiscard]] bool is_established() const { return !handshake_ && !close_error_; }
 
   size_t handle_data(ByteSpan data) override {
@@ -166,7 +196,7 @@ class FramedConnection final : public Connection, private StreamHandler {
     close_timer_->cancel();
     if (is_paused_) stream_->set_reading_paused(true);
     if (on_authenticated_) {
-      if (!principal_.is_administrator()) max_body_size_ = kMaxHostFrameBodySize;
+      limit_received_frames();
       std::exchange(on_authenticated_, nullptr)(service);
     } else if (!deferred_output_.empty()) {
       const Bytes output = std::exchange(deferred_output_, {});
@@ -197,6 +227,7 @@ class FramedConnection final : public Connection, private StreamHandler {
   // The copy keeps a running callback alive if it replaces the callbacks or destroys this object.
   [[nodiscard]] std::shared_ptr<ConnectionCallbacks> retain_callbacks() const { return callbacks_; }
 
+  Runtime& runtime_;
   std::unique_ptr<Stream> stream_;  // Null once on_close has been called.
   Address server_address_;
   Principal principal_;
@@ -278,6 +309,15 @@ std::unique_ptr<Connection> open_connection(Runtime& runtime, Network& network,
       std::make_unique<FramedConnection>(runtime, network.connect(endpoint.address), endpoint);
   connection->start_as_client(service);
   return connection;
+}
+
+Result<std::unique_ptr<Connection>> resume_connection(Runtime& runtime,
+                                                      PortableConnection connection) {
+  auto stream = runtime.resume_stream(std::move(connection.stream));
+  if (!stream) return forward_error(stream);
+  return std::make_unique<FramedConnection>(runtime, std::move(*stream),
+                                            std::move(connection.server_address),
+                                            std::move(connection.principal));
 }
 
 Result<std::unique_ptr<Listener>> listen_for_connections(

@@ -25,6 +25,14 @@ struct ConnectionCallbacks {
   std::function<bool(const FrameHeader&, ByteSpan /*received_body*/)> admit_frame;
 };
 
+// An accepted and authenticated connection that belongs to no event loop. Destroying it closes it.
+struct PortableConnection {
+  std::unique_ptr<PortableStream> stream;
+  Address server_address;
+  Principal principal;
+  std::string peer_host;
+};
+
 // A stream of frames between two peers that have proved to each other that they know the key of
 // the client's principal. Destroying it closes it.
 class Connection {
@@ -44,6 +52,10 @@ class Connection {
   [[nodiscard]] virtual const Principal& get_principal() const = 0;
   // See Stream::get_peer_host().
   [[nodiscard]] virtual std::string get_peer_host() const = 0;
+  // Removes an accepted connection from its event loop, under the conditions of
+  // Runtime::release_stream(). Only destruction may follow. Returns nullopt, and changes nothing,
+  // if the connection is closing.
+  virtual std::optional<PortableConnection> release() = 0;
 
   void send_frame(FrameType type, std::initializer_list<ByteSpan> parts) {
     send_frame_parts(type, parts);
@@ -71,5 +83,14 @@ std::unique_ptr<Connection> open_connection(Runtime& runtime, Network& network,
 Result<std::unique_ptr<Listener>> listen_for_connections(
     Runtime& runtime, Network& network, const Endpoint& endpoint,
     Callback<Service, std::unique_ptr<Connection>> on_accept);
+
+// Like listen_for_connections(), but accepts and authenticates on worker, however busy the calling
+// loop is. That is worker's parent, and runs on_accept. worker must outlive the result.
+Result<std::unique_ptr<Listener>> listen_on_worker(WorkerLoop& worker, const Endpoint& endpoint,
+                                                   Callback<Service, PortableConnection> on_accept);
+
+// Continues connection on the loop of runtime.
+Result<std::unique_ptr<Connection>> resume_connection(Runtime& runtime,
+                                                      PortableConnection connection);
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 // Rules for registered hosts that both the manager and the pool enforce.
 #pragma once
 
+#include "protocol/label_rules.h"
 #include "protocol/principal.h"
 #include "protocol/volume_rules.h"
 
@@ -43,6 +44,11 @@ inline Status validate_host_iqns(const proto::HostRecord& host) {
 
 inline Status validate_host_record(const proto::HostRecord& host) {
   if (Status status = validate_host_iqns(host); !status) return status;
+  if (Status status = validate_labels(host.labels()); !status) return status;
+  if (!host.group_name().empty()) {
+    if (Status status = validate_volume_name(host.group_name(), "host group"); !status)
+      return status;
+  }
   const std::string& nqn = host.nqn();
   if (nqn.empty() && host.allows_nqn_alone()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -73,6 +79,9 @@ inline Status validate_host_record(const proto::HostRecord& host) {
   }
   return validate_host_name(host.name());
 }
+
+// Starts the name of the host with which a token attaches volumes.
+inline constexpr std::string_view kTokenHostPrefix = "token.";
 
 inline bool is_host_deleted(const proto::HostRecord& host) { return host.credential_id() == 0; }
 

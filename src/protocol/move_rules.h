@@ -5,6 +5,8 @@
 
 namespace pairstore {
 
+// Upper bound (exclusive) of a CopyJob's number less its first_unanswered.
+inline constexpr uint64_t kMaxCopyJobCount = 256;
 inline constexpr uint32_t kMoveProtocolVersion = 4;
 // From this version on, a mover can copy volumes without temporary snapshots.
 inline constexpr uint32_t kLiveCopyProtocolVersion = 3;
@@ -23,7 +25,7 @@ inline bool takes_snapshots(const proto::MoveExport& move, const proto::MoveComm
   return !move.is_live_copy() || command.protocol_version() < kLiveCopyProtocolVersion;
 }
 
-inline bool needs_third_feature_level(const proto::MoveCommand& command) {
+inline bool needs_paged_moves(const proto::MoveCommand& command) {
   return command.begin_export().volume_count() != 0 || command.start_round().logs_snapshots() ||
          !command.start_round().retained_id_ranges().empty() || command.has_add_destination_ids() ||
          command.commit_export().has_item_count() || command.open_import().is_extension() ||
@@ -31,7 +33,7 @@ inline bool needs_third_feature_level(const proto::MoveCommand& command) {
          command.has_delete_withheld_images();
 }
 
-inline bool needs_fourth_feature_level(const proto::MoveCommand& command) {
+inline bool needs_safe_reverts(const proto::MoveCommand& command) {
   return command.protocol_version() >= kSafeRevertProtocolVersion ||
          command.has_suspend_imports() || command.has_resume_import() ||
          command.has_abandon_import() || command.put_image().extends_access();

@@ -16,12 +16,16 @@ inline constexpr uint16_t kLogDiskIndex = 1;
 inline constexpr uint16_t kFirstDataDiskIndex = 2;
 
 inline constexpr uint32_t kMaxDiskTransferSize = 1 * kMiB;
+inline constexpr uint32_t kMaxKeepaliveReplySize = 64 * kKiB;
+// What a controller has outstanding on one log disk.
+inline constexpr size_t kMaxPendingLogWriteCount = 32;
 inline constexpr uint32_t kMaxMailboxRecordSize = 60 * kKiB;
 
 enum class ShelfOpcode : uint16_t {
   // kKeepalive, kInspect and kReserve need no reservation.
-  kKeepalive = 1,  // Answered at once, without disk I/O.
-  kInspect = 2,    // Answered with proto::ShelfState.
+  // Answered at once, without disk I/O, with length zeros, up to kMaxKeepaliveReplySize.
+  kKeepalive = 1,
+  kInspect = 2,  // Answered with proto::ShelfState.
   // proto::Reservation, answered with proto::ShelfState. Succeeds for a higher epoch, or for the
   // reserved epoch and its holder_incarnation. Issues a new session token, and replies once the
   // reservation is durable and all I/O admitted under earlier tokens has finished. Fails with
@@ -58,6 +62,22 @@ enum class ShelfOpcode : uint16_t {
   // A kRead whose payload is an LsnRange. The reply ends with the last block that may have a record
   // header with an LSN in that range, and is empty if there is none.
   kSearchLog = 15,
+
+  // These three let one shelf supply the data of another's log write. They need the reservation.
+  // A kWriteDurable whose payload starts with a ForwardTarget, to which the shelf sends the rest.
+  kWriteAndForward = 130,
+  // A kWriteDurable of length bytes whose payload is only a uint64_t transfer ID. It executes once
+  // its data has arrived. A session's transfer IDs increase.
+  kWriteForwarded = 131,
+  // A transfer ID and its data, from a shelf or from the controller itself. Answered at once. Data
+  // that no kWriteForwarded asks for is never written.
+  kSupplyData = 132,
+
+  // A kInstallDisk that needs the reservation and a spare device of at least offset bytes. Without
+  // one it fails with kNotFound, and changes nothing.
+  kInstallSpare = 280,
+  // From an operator, without a reservation. Answered with proto::ShelfState.
+  kListDevices = 281,
 };
 
 // Where kSearchLog expects LSNs: at this offset within each aligned unit of this size.
@@ -70,13 +90,20 @@ struct LsnRange {
 };
 static_assert(FixedLayout<LsnRange> && sizeof(LsnRange) == 16);
 
+struct ForwardTarget {
+  uint64_t shelf_index;
+  uint64_t session_token;  // The controller's, at that shelf.
+  uint64_t transfer_id;
+};
+static_assert(FixedLayout<ForwardTarget> && sizeof(ForwardTarget) == 24);
+
 // The body of a kShelfRequest frame, followed by the payload.
 struct ShelfRequest {
   uint64_t request_id;
   Epoch epoch;
   uint64_t session_token;
   uint64_t offset;  // In bytes after the disk's label, a multiple of kBlockSize.
-  uint32_t length;  // Of a kRead or kSearchLog, a multiple of kBlockSize.
+  uint32_t length;  // Of a kRead, kSearchLog or kWriteForwarded, a multiple of kBlockSize.
   uint16_t disk_index;
   ShelfOpcode opcode;
 };

@@ -1,10 +1,8 @@
 #include "protocol/unknown_fields.h"
 
-#include <absl/functional/function_ref.h>
 #include <google/protobuf/wire_format_lite.h>
 
 #include <map>
-#include <set>
 
 #include "protocol/frame.h"
 #include "protocol/schema.pb.h"
@@ -16,8 +14,6 @@ using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 using FieldsByNumber = std::map<uint32_t, proto::SchemaSet::Field>;
 using FieldsByTypeName = std::map<std::string, FieldsByNumber, std::less<>>;
-using FieldVisitor =
-    absl::FunctionRef<void(std::string_view type_name, const proto::SchemaSet::Field& field)>;
 
 constexpr uint32_t kRepeatedLabel = 3;
 
@@ -55,8 +51,7 @@ bool has_expected_wire_type(const proto::SchemaSet::Field& field, uint32_t tag) 
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): no message type contains itself.
-Status check_message_fields(std::string_view type_name, CodedInputStream& input,
-                            FieldVisitor visit_field) {
+Status check_message_fields(std::string_view type_name, CodedInputStream& input) {
   static const FieldsByTypeName types = load_message_types();
   const auto type = types.find(type_name);
   PAIRSTORE_CHECK(type != types.end());
@@ -67,7 +62,6 @@ Status check_message_fields(std::string_view type_name, CodedInputStream& input,
       return make_error(ErrorCode::kInvalidArgument, "this release does not know field {} of {}",
                         number, type_name);
     }
-    visit_field(type_name, field->second);
     int size = 0;
     const bool is_message = field->second.type() == WireFormatLite::TYPE_MESSAGE;
     if (is_message ? !input.ReadVarintSizeAsInt(&size) : !WireFormatLite::SkipField(&input, tag)) {
@@ -77,54 +71,20 @@ Status check_message_fields(std::string_view type_name, CodedInputStream& input,
     if (!is_message) continue;
     const CodedInputStream::Limit limit = input.PushLimit(size);
     // A descriptor's type name starts with a dot.
-    Status status = check_message_fields(std::string_view(field->second.type_name()).substr(1),
-                                         input, visit_field);
+    Status status =
+        check_message_fields(std::string_view(field->second.type_name()).substr(1), input);
     if (!status) return status;
     input.PopLimit(limit);
   }
   return {};
 }
 
-Status visit_fields(const std::string& type_name, ByteSpan encoding, FieldVisitor visit_field) {
-  CodedInputStream input(reinterpret_cast<const uint8_t*>(encoding.data()),
-                         static_cast<int>(encoding.size()));
-  return check_message_fields(type_name, input, visit_field);
-}
-
-bool is_in_first_release(std::string_view type_name, uint32_t field_number) {
-  static const std::map<std::string_view, std::set<uint32_t>> numbers_by_type{
-      {"pairstore.proto.AccessCommand", {1, 2, 3, 4, 5, 6, 7, 9}},
-      {"pairstore.proto.AccessCommand.AttachVolume", {1, 2}},
-      {"pairstore.proto.AccessCommand.MapVolume", {1, 2}},
-      {"pairstore.proto.Command", {1, 2, 3, 4, 5, 6, 7, 8, 9, 30, 31, 40, 41}},
-      {"pairstore.proto.Command.CloneVolume", {1, 2}},
-      {"pairstore.proto.Command.CloseSession", {40}},
-      {"pairstore.proto.Command.CreateVolume", {1, 2, 40}},
-      {"pairstore.proto.Command.DeleteVolume", {1}},
-      {"pairstore.proto.Command.ResizeVolume", {1, 2}},
-      {"pairstore.proto.Command.SetVolumeLimits", {1, 2}},
-      {"pairstore.proto.Command.SnapshotSet", {1, 2, 3}},
-      {"pairstore.proto.HostRecord", {1, 2, 3, 4, 5, 6}},
-      {"pairstore.proto.VolumeLimits", {1, 2, 3}}};
-  const auto numbers = numbers_by_type.find(type_name);
-  return numbers != numbers_by_type.end() && numbers->second.contains(field_number);
-}
-
 }  // namespace
 
 Status check_fields_known(const std::string& type_name, ByteSpan encoding) {
-  return visit_fields(type_name, encoding, [](std::string_view, const proto::SchemaSet::Field&) {});
-}
-
-std::optional<std::string> find_field_after_first_release(const proto::Command& command) {
-  std::optional<std::string> name;
-  const auto visit_field = [&name](std::string_view type, const proto::SchemaSet::Field& field) {
-    if (!name && !is_in_first_release(type, field.number())) name = field.name();
-  };
-  // This release has built the command, so it knows every field.
-  std::ignore =
-      visit_fields(command.GetTypeName(), view_as_bytes(command.SerializeAsString()), visit_field);
-  return name;
+  CodedInputStream input(reinterpret_cast<const uint8_t*>(encoding.data()),
+                         static_cast<int>(encoding.size()));
+  return check_message_fields(type_name, input);
 }
 
 }  // namespace pairstore

@@ -51,6 +51,18 @@ void WriterIdentity::merge_earlier_partner_boot_ids(const std::vector<uint64_t>&
   for (const uint64_t path_boot_id : later_boot_ids) merge_partner_boot_id(path_boot_id);
 }
 
+void WriterIdentity::keep_partner_path(const WriterIdentity& earlier) {
+  const std::vector<uint64_t> earlier_boot_ids = earlier.list_partner_boot_ids();
+  const std::vector<uint64_t> boot_ids = list_partner_boot_ids();
+  const bool has_logged_out = logout_id != 0 && logout_id != earlier.logout_id;
+  if (has_logged_out || earlier_boot_ids.empty() || boot_ids.empty() ||
+      boot_ids.back() == earlier_boot_ids.back()) {
+    return;
+  }
+  merge_partner_boot_id(earlier_boot_ids.back());
+  partner_logout_id = earlier.partner_logout_id;
+}
+
 std::vector<uint64_t> WriterIdentity::list_partner_boot_ids() const {
   return has_known_partner_path() ? std::vector<uint64_t>{partner_boot_id} : ambiguous_boot_ids;
 }
@@ -117,6 +129,12 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
              : kOtherMachine;
 }
 
+bool are_rival_writers(const WriterIdentity& first, const WriterIdentity& second) {
+  // An anonymous writer only reserves the claim for a host, or is of release 0.1.0.
+  return !first.is_anonymous() && !second.is_anonymous() &&
+         (first.socket_path != second.socket_path || first.is_stock() != second.is_stock());
+}
+
 bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer) {
   // Without an address, make_stock_identity() derives both fields from the same text.
   return holder.is_stock() && holder.has_same_machine(writer) && holder.boot_id != 0 &&
@@ -176,6 +194,11 @@ void remove_fourth_level_fields(proto::VolumeAccess& access) {
     writer.clear_absent_instance_digests();
     if (writer.has_identity()) remove_partner_path(*writer.mutable_identity());
   }
+}
+
+void remove_fifth_level_fields(proto::VolumeAccess& access) {
+  for (auto& mapping : *access.mutable_mappings()) mapping.clear_generation();
+  for (auto& writer : *access.mutable_writers()) writer.clear_allows_duplicate_writes();
 }
 
 proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {

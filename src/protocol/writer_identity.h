@@ -47,6 +47,10 @@ struct WriterIdentity {
   void merge_partner_boot_id(uint64_t observed_boot_id);
   // The same, for values that were observed before those of this identity.
   void merge_earlier_partner_boot_ids(const std::vector<uint64_t>& earlier_boot_ids);
+  // From feature level 5. Makes the partner path of earlier, which is this initiator's previous
+  // state, the most recent again, unless the initiator has logged out of its own path since.
+  // Another address on the partner may be that of the machine's replacement.
+  void keep_partner_path(const WriterIdentity& earlier);
   // Returns every recorded boot_id of the path to the other controller, the most recent last.
   [[nodiscard]] std::vector<uint64_t> list_partner_boot_ids() const;
 
@@ -91,6 +95,10 @@ enum class WriterMatch : uint8_t {
 WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holder_address,
                             const WriterIdentity& writer, std::string_view writer_address);
 
+// For two writers of one boot. True unless they are one gateway, one initiator, or both library
+// processes, which alone have request IDs. Rivals cannot both write an unshared volume.
+bool are_rival_writers(const WriterIdentity& first, const WriterIdentity& second);
+
 // True for two initiators with one Host Identifier, of which one was identified without an address
 // because its host had allows_multiple_addresses.
 bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer);
@@ -115,6 +123,8 @@ bool has_writer_identities(const proto::VolumeAccess& access);
 
 // Removes the fields that a pool below feature level 4 cannot store.
 void remove_fourth_level_fields(proto::VolumeAccess& access);
+// The same for level 5.
+void remove_fifth_level_fields(proto::VolumeAccess& access);
 
 proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity);
 WriterIdentity decode_writer_identity(const proto::WriterIdentity& message);

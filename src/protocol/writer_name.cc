@@ -46,6 +46,11 @@ std::string format_holder_name(const WriterIdentity& identity) {
   return identity.is_administrator() ? format_writer_name(identity) : identity.host_name;
 }
 
+std::string describe_writer_kind(const WriterIdentity& identity) {
+  if (identity.is_gateway()) return "the gateway on " + identity.socket_path;
+  return identity.is_stock() ? "an NVMe or iSCSI initiator" : "a library process";
+}
+
 std::string format_scope_name(const WriterIdentity& scope) {
   std::string name = scope.host_name;
   if (!scope.is_anonymous()) name += "@" + scope.machine_name;

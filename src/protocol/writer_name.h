@@ -17,6 +17,8 @@ namespace pairstore {
 std::string format_writer_name(const WriterIdentity& identity);
 // The same, but only the host's name for a registered host, which is meant for one machine.
 std::string format_holder_name(const WriterIdentity& identity);
+// For messages: "the gateway on SOCKET", "an NVMe or iSCSI initiator" or "a library process".
+std::string describe_writer_kind(const WriterIdentity& identity);
 // Unlike format_writer_name(), includes the boot.
 std::string format_scope_name(const WriterIdentity& scope);
 // The inverse of format_writer_name() for an identity without a machine_id.

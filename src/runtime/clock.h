@@ -31,6 +31,10 @@ class Clock {
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   // The time at which the event loop found the events that it is handling. Cheaper than get_time().
   [[nodiscard]] virtual TimePoint get_wake_time() const { return get_time(); }
+  // The wall clock, as the time since the Unix epoch. It can step in both directions.
+  [[nodiscard]] virtual Duration get_unix_time() const {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
   // Returns the delay of the next tick of a periodic timer. It is within 1/16 of interval, and
   // equals it on average.

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -18,6 +20,11 @@ enum class DiskAllocation : uint8_t {
   kSparse,         // A write fails if the file system is full.
   kReserved,       // The file system reserves space for the whole file.
   kReservedFirst,  // The same, and empty disk files beside it need not fit too.
+};
+
+enum class DeviceAccess : uint8_t {
+  kInspect,    // Only reads, also while the device is in use.
+  kExclusive,  // Fails with kUnavailable, at once, if the device is mounted or in use.
 };
 
 // A file that backs a disk. Offsets and lengths are multiples of kBlockSize. Concurrent operations
@@ -75,9 +82,32 @@ class FileSystem {
   // Opens path. A missing file is created, sparse, with size_if_created bytes and mode 0600.
   virtual Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
                                                            uint64_t size_if_created) = 0;
+  // Returns a handle of file for this event loop, which shares its lock. file is a result of
+  // open_disk_file() on any loop of the process, and that loop must not run during the call. A sync
+  // of either handle covers the completed writes of both. The new handle's size is fixed.
+  virtual Result<std::unique_ptr<DiskFile>> duplicate_disk_file(const DiskFile& /*file*/) {
+    return make_error(ErrorCode::kUnavailable, "this file system does not duplicate disk files");
+  }
+  // Returns the canonical paths of the block devices and image files that match a glob pattern,
+  // sorted and without duplicates.
+  [[nodiscard]] virtual std::vector<std::string> list_devices(
+      const std::vector<std::string>& /*patterns*/) const {
+    return {};
+  }
+  // Like open_disk_file(), but creates nothing. The size is that of the device's whole blocks, and
+  // extend() succeeds only if the device itself has grown.
+  virtual Result<std::unique_ptr<DiskFile>> open_device(const std::string& path,
+                                                        DeviceAccess /*access*/) {
+    return make_error(ErrorCode::kNotFound, "{} does not exist", path);
+  }
   // Maps length bytes at offset, creating the file and allocating the range where necessary.
   virtual Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
                                                          size_t length) = 0;
+
+  // Returns whether a power loss erases the file system of path, or nullopt if path is missing.
+  [[nodiscard]] virtual std::optional<bool> is_in_memory(const std::string& /*path*/) const {
+    return false;
+  }
 
   // The defaults describe a file system that never fills.
   [[nodiscard]] virtual uint64_t get_free_bytes(const std::string& /*directory*/) const {

@@ -89,19 +89,24 @@ class Stream {
   // True as soon as the peer of a plaintext Unix socket has closed it, although its input and the
   // call of handle_close() may still be pending. Other streams may always return false.
   [[nodiscard]] virtual bool is_closed_by_peer() const { return false; }
-  // True if it is certain that the peer of a plaintext Unix socket has read all that was sent. Also
-  // valid in handle_close(). Other streams may always return false.
-  [[nodiscard]] virtual bool has_peer_read_all_output() { return false; }
   // The IP address of the other end, or an empty string if it is unknown.
   [[nodiscard]] virtual std::string get_peer_host() const { return {}; }
   // The ID of the pre-shared key that the client has proved, if any. Final once data has arrived.
   [[nodiscard]] virtual std::optional<uint64_t> get_key_id() const { return std::nullopt; }
 };
 
-// Threads that run the sockets and TLS of a busy event loop's streams.
-struct IoThreadOptions {
-  size_t thread_count = 0;
-  bool is_forced = false;  // They take the streams of an idle loop too.
+// A Stream above another, which Runtime::release_stream() removes.
+class StreamDecorator : public Stream {
+ public:
+  // Returns null if the stream cannot continue without this object.
+  virtual std::unique_ptr<Stream>* find_inner_stream() = 0;
+};
+
+// An established connection that belongs to no event loop, and so may be passed to another thread.
+// Destroying it closes it. See Runtime::release_stream().
+class PortableStream {
+ public:
+  virtual ~PortableStream() = default;
 };
 
 // Destroying a Listener stops accepting.

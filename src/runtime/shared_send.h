@@ -8,24 +8,18 @@
 
 namespace pairstore {
 
-// While it exists, a Stream::send() on this thread may pass the parts that lie within ranges to an
-// I/O thread without copying them. That thread holds owner until it has read them, and they must
-// not change before. The layers between the caller and the Stream need not know of it.
+class WorkerLoop;
+
+// While it exists, a Stream::send() on this thread may pass the parts that lie within ranges to
+// another thread without copying them. That thread holds owner until it has read them, and they
+// must not change before. The layers between the caller and the Stream need not know of it.
 class SharedSend {
  public:
-  enum class Release : uint8_t {
-    kEventually,  // owner may be held until the event loop has continued.
-    kPromptly,    // The event loop may block until owner is released.
-  };
-
   // ranges must outlive this object.
-  SharedSend(std::span<const ByteSpan> ranges, std::shared_ptr<const void> owner, Release release)
-      : ranges_(ranges),
-        owner_(std::move(owner)),
-        release_(release),
-        outer_(std::exchange(current, this)) {}
-  SharedSend(ByteSpan bytes, std::shared_ptr<const void> owner, Release release)
-      : SharedSend(std::span(&only_range_, 1), std::move(owner), release) {
+  SharedSend(std::span<const ByteSpan> ranges, std::shared_ptr<const void> owner)
+      : ranges_(ranges), owner_(std::move(owner)), outer_(std::exchange(current, this)) {}
+  SharedSend(ByteSpan bytes, std::shared_ptr<const void> owner)
+      : SharedSend(std::span(&only_range_, 1), std::move(owner)) {
     only_range_ = bytes;
   }
   SharedSend(const SharedSend&) = delete;
@@ -43,7 +37,9 @@ class SharedSend {
   }
 
   [[nodiscard]] const std::shared_ptr<const void>& get_owner() const { return owner_; }
-  [[nodiscard]] Release get_release() const { return release_; }
+  // The thread that has written the bytes, and so sends them fastest. Null if it is unknown.
+  [[nodiscard]] const WorkerLoop* get_producer() const { return producer_; }
+  void set_producer(const WorkerLoop* producer) { producer_ = producer; }
 
  private:
   static inline thread_local const SharedSend* current = nullptr;
@@ -51,7 +47,7 @@ class SharedSend {
   ByteSpan only_range_;
   std::span<const ByteSpan> ranges_;
   std::shared_ptr<const void> owner_;
-  Release release_;
+  const WorkerLoop* producer_ = nullptr;
   const SharedSend* outer_;
 };
 

@@ -15,10 +15,16 @@ class WorkerLoop {
  public:
   virtual ~WorkerLoop() = default;
 
+  // For profilers. name has at most 15 characters.
+  virtual void set_name(const char* /*name*/) {}
+
   // For the parent, and for its other workers.
   virtual void post_to_worker(Callback<> callback) = 0;
   // Blocks the caller until function has returned, so function may use the objects of both loops.
   virtual void run_on_worker(absl::FunctionRef<void()> function) = 0;
+
+  // For any thread. The total time in which the worker has neither waited nor polled.
+  [[nodiscard]] virtual Duration get_busy_time() const = 0;
 
   // For the worker.
   virtual void post_to_parent(Callback<> callback) = 0;

@@ -17,12 +17,15 @@ struct DiskState {
   bool is_available = false;
   // Its shelf came back empty or rolled back, so any completed write may be missing. Clears after
   // a checkpoint that started later is confirmed: that checkpoint must record what to repair.
+  // Never set for a data shelf, whose rollback only write_generation shows.
   bool has_lost_writes = false;
   uint64_t disk_id = 0;  // Changes when the disk is replaced by an empty one.
   uint64_t size_bytes = 0;
   // Advances with each sync. A lower value than after an earlier sync shows a rollback.
   uint64_t write_generation = 0;
   Uuid disk_uuid;
+  // Valid while the disk is not available: its shelf is reserved, and reports that it has failed.
+  bool is_reported_failed = false;
 };
 
 // A pool's data disks, as seen by its owner under one reservation epoch.
@@ -48,6 +51,8 @@ class DiskArray {
   virtual void sync(DiskAddress disk, Callback<Status> on_complete) = 0;
   // Starts to give the disk a new ID and at least size_bytes. It may fail without notice.
   virtual void reinstall_disk(DiskAddress /*disk*/, uint64_t /*size_bytes*/) {}
+  // Likewise, but with a spare device of the shelf in place of the disk.
+  virtual void install_spare(DiskAddress /*disk*/, uint64_t /*size_bytes*/) {}
 };
 
 }  // namespace pairstore

@@ -15,6 +15,8 @@ bool is_foreign_shelf(const proto::ShelfState& state, const proto::ShelfIdentity
   const std::string& pool_uuid = get_shelf_membership(state).pool_uuid();
   const std::string& expected_uuid = expected.membership().pool_uuid();
   if (!pool_uuid.empty() && !expected_uuid.empty()) return pool_uuid != expected_uuid;
+  // A data shelf has no record that would keep a new pool from being created on it.
+  if (expected.membership().shelf_index() >= kQuorumShelfCount && !pool_uuid.empty()) return true;
   if (expected.known_disks().empty()) return false;
   const proto::MailboxRecord record = decode_mailbox_record(state);
   if (record.version() == 0) return !pool_uuid.empty();

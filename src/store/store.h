@@ -19,6 +19,8 @@
 
 namespace pairstore {
 
+class HostLatencies;
+
 inline constexpr size_t kMaxStoreRootSize = 56 * kKiB;
 // The pause between the attempts of a read that needs an absent disk.
 inline constexpr Duration kUnavailableReadRetryDelay = std::chrono::milliseconds(250);
@@ -50,16 +52,35 @@ static_assert(kSectorsPerBlock == 8);
 using SectorMasks = absl::InlinedVector<SectorMask, 16>;
 
 struct StoreRead {
-  BlockRange range;  // Can be empty, for a read that only runs transform.
-  // They cannot fail the read, and their contents in destination are unspecified.
+  BlockRange range;  // Not empty.
+  // They cannot fail the read. Their contents in destination are unspecified, except that a block
+  // without a needed sector is left as it is.
   SectorMasks unneeded_sectors;
   MutableByteSpan destination;  // Stays valid until on_complete runs or is destroyed.
-  // Optional. If the read succeeds, it runs before on_complete, possibly on another thread. Its
-  // argument is 0 on the caller's thread, and up to Store::get_reader_count() on the others.
-  Callback<size_t /*thread_index*/> transform;
   // kUnavailable means that the blocks need an absent disk. The caller then looks them up again.
   Callback<Status> on_complete;
   bool is_for_checkpoint = false;  // Otherwise kUnavailable can be delayed, to pace the retries.
+};
+
+struct ReadView;
+
+// The threads besides the pool's loop that can read an open store.
+class StoreReaders {
+ public:
+  virtual ~StoreReaders() = default;
+
+  // For any thread.
+  [[nodiscard]] virtual size_t get_count() const = 0;
+  [[nodiscard]] virtual WorkerLoop& get_loop(size_t reader_index) const = 0;
+
+  // For the pool's loop. Returns the last confirmed checkpoint, which a pin keeps readable.
+  [[nodiscard]] virtual const ReadView& get_view() const = 0;
+  virtual void pin_view(const ReadView& view) = 0;
+  virtual void unpin_view(const ReadView& view) = 0;
+
+  // For the reader's thread, where read.on_complete also runs, possibly inside the call. Until
+  // then, read stays valid and view pinned. kUnavailable is not delayed.
+  virtual void start_read(size_t reader_index, const ReadView& view, StoreRead& read) = 0;
 };
 
 struct BlockWrite {
@@ -89,6 +110,9 @@ struct CheckpointBatch {
   // Applied afterwards in the same transaction, in order. Only their volume_operations,
   // zeroed_ranges and writes count, and their writes have no inherited_sectors.
   std::vector<CheckpointBatch> later_batches;
+  // Optional. Returns the checksum of each write that lacks one, also in later_batches, from the
+  // address of its data. It runs on the store's thread.
+  std::function<uint32_t(const std::byte* data)> find_checksum;
 };
 
 // How a volume differs from a base volume before end_block. Both lists are sorted.
@@ -184,9 +208,10 @@ class Store {
   virtual void start_read(StoreRead read) = 0;
   void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
                     Callback<Status> on_complete) {
-    start_read({range, std::move(unneeded_sectors), destination, nullptr, std::move(on_complete)});
+    start_read({range, std::move(unneeded_sectors), destination, std::move(on_complete)});
   }
-  [[nodiscard]] virtual size_t get_reader_count() const { return 0; }
+  // Returns null if the store has no readers.
+  virtual StoreReaders* find_readers() { return nullptr; }
   void read_blocks(BlockRange range, MutableByteSpan destination, Callback<Status> on_complete) {
     start_read({.range = range, .destination = destination, .on_complete = std::move(on_complete)});
   }
@@ -212,16 +237,16 @@ class Store {
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
   // writes the same batch again. batch stays valid until the task ends or the store is destroyed.
-  // One runs at a time.
-  // It retries until it succeeds, or returns kStaleRequest to have the batch built again: a
+  // One runs at a time. It may start before the previous root is confirmed, and then ends after
+  // that. It retries until it succeeds, or returns kStaleRequest to have the batch built again: a
   // BlockWrite::checksum does not match, or too many writes have inherited_sectors.
   virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
 
   // No checkpoint starts a disk write for this long.
   virtual void defer_writes(Duration duration) = 0;
 
-  // The root last returned is committed: reads switch to it, and space that only the previous root
-  // refers to can be reused.
+  // The root that was last returned is committed: reads switch to it, and space that only the
+  // previous root refers to can be reused.
   virtual void confirm_checkpoint() = 0;
 
   // DiskArray::get_disk_state() has changed for at least one disk.
@@ -252,11 +277,14 @@ class Store {
   virtual DiskManager& get_disk_manager() = 0;
 };
 
-// The threads that copy, verify and encode a store's stripes. They outlive the store.
+// The threads that encode a store's stripes, and do part of its work on the block map and of its
+// garbage collection. They outlive the store.
 struct EncoderThreads {
-  std::span<const std::unique_ptr<WorkerLoop>> loops;
+  std::vector<WorkerLoop*> loops;
   // It has the same parent: as their parent, it would wake periodically to detect their hangs.
   WorkerLoop* store_loop = nullptr;
+  // Runs on the thread of loops[index], and returns that thread's view of the store's disks.
+  std::function<DiskArray&(size_t index)> get_disks;
 };
 
 struct StoreEnvironment {
@@ -277,6 +305,8 @@ struct StoreEnvironment {
   std::function<void(uint64_t begin, uint64_t end)> on_lost_rows = [](uint64_t, uint64_t) {};
   // Likewise. If it returns true, a read that waits for an absent disk fails with kUnavailable.
   std::function<bool()> should_cancel_waiting_reads = [] { return false; };
+  // Null if no host uses the pool. An adaptive rebuild or scrub then has no limit.
+  const HostLatencies* host_latencies = nullptr;
 };
 
 }  // namespace pairstore

@@ -34,26 +34,16 @@ class HostGroup {
       const PoolLocator& pool = volumes_[index % volumes_.size()].description.pool;
       pool_of_host.push_back(pool.pool_index * pool.cluster->pairs.size() + pool.pair_index);
     }
-    rate_shares_ =
+    std::vector<double> host_shares =
         compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
-
-    const LocalMachine& machine = read_local_machine();
+    apply_volume_weights(workload_.volume_weights, host_shares);
     for (uint32_t index = 0; index < workload_.host_count; ++index) {
-      Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
-      worker.rate_share += rate_shares_[index];
-      LoadVolume& volume = volumes_[index % volumes_.size()];
-      const PoolLocator& pool = volume.description.pool;
-      // One host per volume is enough to report that its pool stalls.
-      const PoolClientOptions options{.identity = machine.get_identity(),
-                                      .origin = machine.get_origin(),
-                                      .request_timeout = workload_.timeout,
-                                      .is_logging_enabled = index < volumes_.size()};
-      const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
-      const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
-      worker.hosts.emplace_back(
-          context, index, volume,
-          create_volume_client(*worker.runtime, pools, pool, volume.description.id,
-                               {volume.description.name, volume.description.identity}));
+      const uint32_t session_count = workload_.count_sessions(host_shares[index]);
+      for (uint32_t session = 0; session < session_count; ++session) {
+        // One session per volume is enough to report that its pool stalls.
+        add_session(volumes_[index % volumes_.size()], host_shares[index] / session_count,
+                    /*is_logging_enabled=*/index < volumes_.size() && session == 0);
+      }
     }
     return {};
   }
@@ -108,6 +98,24 @@ class HostGroup {
       volume.verifier = std::make_unique<VersionVerifier>(volume_key, workload_.block_size,
                                                           volume.block_count, workload_.keeps_data);
     }
+  }
+
+  void add_session(LoadVolume& volume, double rate_share, bool is_logging_enabled) {
+    Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
+    worker.rate_share += rate_share;
+    const PoolLocator& pool = volume.description.pool;
+    const LocalMachine& machine = read_local_machine();
+    const PoolClientOptions options{.identity = machine.get_identity(),
+                                    .origin = machine.get_origin(),
+                                    .request_timeout = workload_.timeout,
+                                    .is_logging_enabled = is_logging_enabled};
+    const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
+    const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
+    worker.hosts.emplace_back(
+        context, rate_shares_.size(), volume,
+        create_volume_client(*worker.runtime, pools, pool, volume.description.id,
+                             {volume.description.name, volume.description.identity}));
+    rate_shares_.push_back(rate_share);
   }
 
   Task<> wait_after_prefill(const LoadHost& host) {

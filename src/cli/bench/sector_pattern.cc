@@ -38,6 +38,7 @@ void fill_sectors(SectorLabel first_label, MutableByteSpan data) {
     store_word(data, 1, stream.generate_word() ^ label.volume_key);
     store_word(data, 2, stream.generate_word() ^ label.sector);
     store_word(data, 3, stream.generate_word() ^ label.value);
+#pragma GCC unroll 6
     for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
       store_word(data, index, stream.generate_word());
     }
@@ -51,7 +52,9 @@ std::optional<SectorLabel> decode_sector(ByteSpan sector_data) {
   const SectorLabel label{.volume_key = stream.generate_word() ^ load_word(sector_data, 1),
                           .sector = stream.generate_word() ^ load_word(sector_data, 2),
                           .value = stream.generate_word() ^ load_word(sector_data, 3)};
-  uint64_t difference = seed ^ hash_label(label);
+  if (seed != hash_label(label)) return std::nullopt;
+  uint64_t difference = 0;
+#pragma GCC unroll 6
   for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
     difference |= stream.generate_word() ^ load_word(sector_data, index);
   }

@@ -82,7 +82,8 @@ Task<Result<VolumeDescription>> select_named_volume(ClusterClient& client, const
     co_return make_error(ErrorCode::kInvalidArgument, "volume '{}' is named twice; name it once",
                          name);
   }
-  Result<VolumeDescription> volume = co_await client.attach_volume(name, AttachMode::kDefault);
+  const AttachMode mode = workload.is_read_only() ? AttachMode::kReadOnly : AttachMode::kDefault;
+  Result<VolumeDescription> volume = co_await client.attach_volume(name, mode);
   if (!volume) co_return volume;
   if (workload.size_bytes > volume->size_bytes) {
     co_return make_error(ErrorCode::kOutOfRange,

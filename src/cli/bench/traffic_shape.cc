@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 namespace pairstore {
 namespace {
@@ -43,6 +44,14 @@ std::vector<double> compute_host_shares(std::span<const size_t> pool_of_host, bo
     shares[host] *= pool.host_count / pool.weight / static_cast<double>(shares.size());
   }
   return shares;
+}
+
+void apply_volume_weights(std::span<const double> weights, std::span<double> shares) {
+  if (weights.empty()) return;
+  for (size_t host = 0; host < shares.size(); ++host)
+    shares[host] *= weights[host % weights.size()];
+  const double sum = std::reduce(shares.begin(), shares.end());
+  for (double& share : shares) share /= sum;
 }
 
 uint64_t pick_skewed_block(uint64_t block_count, FastRandom& random) {

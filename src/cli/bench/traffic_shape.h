@@ -30,6 +30,9 @@ class ArrivalSchedule {
 // distribution, in which the busiest 1% of 250 hosts issue about 40% of the requests.
 std::vector<double> compute_host_shares(std::span<const size_t> pool_of_host, bool is_skewed);
 
+// Multiplies share i by weight i modulo the number of weights, and scales the shares to a sum of 1.
+void apply_volume_weights(std::span<const double> weights, std::span<double> shares);
+
 // Returns an index below block_count from a power law, in which 1% of the blocks get 32% of the
 // requests. The hot blocks are scattered. Requires block_count < 2^31.
 uint64_t pick_skewed_block(uint64_t block_count, FastRandom& random);

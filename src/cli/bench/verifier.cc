@@ -16,6 +16,11 @@ Status check_sector_offset(const SectorLabel& label, uint64_t volume_offset) {
                     volume_offset, label.sector * kSectorSize);
 }
 
+// The first word of a sector that has a label determines all others, so it replaces the CRC32C.
+uint32_t compute_kept_checksum(ByteSpan data, bool has_label) {
+  return has_label ? *consume_struct<uint32_t>(data) : compute_crc32c(data);
+}
+
 }  // namespace
 
 void Verifier::fill_buffer(LoadRequest& write) const {
@@ -26,8 +31,8 @@ Status Verifier::record_kept_data(const LoadRequest& read) {
   Status status;
   for (uint64_t offset = read.offset; offset < read.offset + read.length; offset += kSectorSize) {
     const ByteSpan data = get_sector_data(read, offset);
-    kept_checksums_[offset / kSectorSize] = compute_crc32c(data);
     const std::optional<SectorLabel> label = decode_sector(data);
+    kept_checksums_[offset / kSectorSize] = compute_kept_checksum(data, label.has_value());
     if (label && status) status = check_sector_offset(*label, offset);
   }
   return status;
@@ -37,7 +42,8 @@ Result<uint64_t> Verifier::decode_value(const LoadRequest& read, uint64_t volume
   const ByteSpan data = get_sector_data(read, volume_offset);
   const std::optional<SectorLabel> label = decode_sector(data);
   if (!kept_checksums_.empty() && (!label || label->volume_key != volume_key_)) {
-    if (compute_crc32c(data) == kept_checksums_[volume_offset / kSectorSize]) return 0;
+    const uint32_t checksum = compute_kept_checksum(data, label.has_value());
+    if (checksum == kept_checksums_[volume_offset / kSectorSize]) return 0;
     return make_error(ErrorCode::kCorruption,
                       "offset {} holds neither its kept data nor a write of this run",
                       volume_offset);

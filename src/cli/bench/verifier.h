@@ -57,7 +57,7 @@ class Verifier {
 
  private:
   uint64_t volume_key_;
-  std::vector<uint32_t> kept_checksums_;  // The CRC32C of each sector's initial contents.
+  std::vector<uint32_t> kept_checksums_;  // Of each sector's initial contents.
 };
 
 }  // namespace pairstore

@@ -21,9 +21,12 @@ struct Workload {
   Duration duration = std::chrono::seconds(10);
   double requests_per_second = 0;  // Of all hosts together. 0 selects a closed loop.
   double burst_factor = 1;
-  uint32_t queue_depth = 0;   // Per host. 0 selects a default.
-  uint32_t host_count = 0;    // 0 selects a default.
-  uint32_t thread_count = 0;  // 0 selects a default.
+  // One for each named volume, or none. In an open loop they multiply the rates of its hosts.
+  std::vector<double> volume_weights;
+  double max_session_rate = 0;  // A busier host opens more sessions. 0 for one session per host.
+  uint32_t queue_depth = 0;     // Per host. 0 selects a default.
+  uint32_t host_count = 0;      // 0 selects a default.
+  uint32_t thread_count = 0;    // 0 selects a default.
 
   uint64_t block_size = kBlockSize;
   double read_fraction = 0;
@@ -37,6 +40,8 @@ struct Workload {
   [[nodiscard]] bool is_open_loop() const { return requests_per_second > 0; }
   [[nodiscard]] bool is_shared() const { return !history_path.empty(); }
   [[nodiscard]] bool is_read_only() const { return keeps_data && read_fraction == 1; }
+  // Of a host that issues rate_share of all requests.
+  [[nodiscard]] uint32_t count_sessions(double rate_share) const;
   [[nodiscard]] bool needs_prefill() const {
     return read_fraction > 0 && !is_shared() && !keeps_data && !skips_prefill;
   }

@@ -22,7 +22,7 @@ Command add_api_command(Command& parent, const std::string& name, const std::str
   Command command = parent.add_subcommand(name, description);
   const auto timeout = std::make_shared<Duration>(kDefaultApiTimeout);
   command.add_duration_option("--timeout", *timeout, "How long to wait for a pool");
-  command.set_cluster_action([timeout, action = std::move(action)](const ClusterConfig& config) {
+  command.set_api_action([timeout, action = std::move(action)](const ClusterConfig& config) {
     return action({config, *timeout});
   });
   return command;

@@ -1,9 +1,13 @@
 #include "cli/commands/attach_command.h"
 
+#include "cli/token_host.h"
 #include "config/units.h"
+#include "host/gateway/export_connection.h"
 #include "host/gateway/gateway.h"
+#include "host/gateway/snapshot_comparison.h"
 #include "host/gateway/volume_claims.h"
 #include "protocol/api/volume_locator.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
@@ -13,8 +17,11 @@ struct AttachArguments {
   std::string socket_path;
   std::optional<Address> metrics_address;
   std::string device_path;
+  std::string base_snapshot_name;
   bool is_read_only = false;
   bool is_forced = false;
+  bool is_reset = false;
+  bool allows_duplicate_writes = false;
 
   [[nodiscard]] AttachMode get_mode() const {
     if (is_read_only) return AttachMode::kReadOnly;
@@ -22,13 +29,44 @@ struct AttachArguments {
   }
 };
 
-Status attach_to_socket(const ClaimRequest& request, const AttachArguments& arguments) {
-  auto [volumes, status] =
-      claim_volumes(request, {arguments.volume_names.begin(), arguments.volume_names.end()});
-  if (status)
-    status = run_socket_gateway(volumes, arguments.socket_path, arguments.metrics_address);
-  if (!status) release_volumes(request, volumes);
-  return status;
+Status load_socket_record(const std::string& socket_path, ClaimRequest& request) {
+  auto record = read_socket_record(socket_path);
+  if (!record) return forward_error(record);
+  request.earlier_record = std::move(*record);
+  return {};
+}
+
+Status attach_to_socket(ClaimRequest request, const AttachArguments& arguments) {
+  const std::string& socket_path = arguments.socket_path;
+  auto start_lock = lock_gateway_start(request.gateway);
+  if (!start_lock) return forward_error(start_lock);
+  // The claims can fence a writer, or raise the claim generation under this socket's gateway.
+  if (Status status = check_socket_path(socket_path); !status) return status;
+  const FileDescriptor announcement = announce_gateway(request.gateway);
+  const std::set names(arguments.volume_names.begin(), arguments.volume_names.end());
+  ClaimResult claim;
+  if (!arguments.is_reset) claim.status = load_socket_record(socket_path, request);
+  if (claim.status && names.size() == 1) {
+    claim.status = request.earlier_record.check_default_export(*names.begin());
+  }
+  if (claim.status) claim = claim_volumes(request, names);
+  if (!claim.status && claim.status.error().code == ErrorCode::kDataLoss && !arguments.is_reset) {
+    claim.status = make_error(
+        ErrorCode::kDataLoss,
+        "cannot serve {}: {}; a client of its earlier gateway, which {} records, could reconnect "
+        "with outdated data or resend writes; stop those clients, and attach again with --reset",
+        socket_path, claim.status.error().message, make_socket_record_path(socket_path));
+  }
+  if (claim.status && !arguments.base_snapshot_name.empty()) {
+    claim.status = prepare_comparisons(request, arguments.base_snapshot_name, claim.volumes);
+  }
+  if (claim.status) {
+    claim.status = run_socket_gateway(
+        claim.volumes, {socket_path, arguments.metrics_address, request.earlier_record},
+        [&] { *start_lock = FileDescriptor(); });
+  }
+  if (!claim.status && !claim.volumes.empty()) release_volumes(request, claim.volumes);
+  return claim.status;
 }
 
 // True if a retry cannot resume a device, because its volume has changed or has another writer.
@@ -38,13 +76,14 @@ bool is_resumption_refused(const Status& status) {
          code == ErrorCode::kReservationConflict;
 }
 
-ClaimResult claim_device_volume(const ClaimRequest& request, const std::string& name,
-                                DeviceAttachment& attachment) {
-  ClaimResult claim = claim_volumes(request, {name});
-  if (!claim.status) return claim;
-  const Result<WriterState> writers = query_writer_state(request, name);
-  claim.status = writers ? attachment.admit_device(*writers, claim.volumes.front().is_read_only)
-                         : forward_error(writers);
+ClaimResult claim_device_volume(ClaimRequest& request, const std::string& name,
+                                const DeviceAttachment& attachment) {
+  request.earlier_record = {};  // The device is the socket's only client.
+  ClaimResult claim;
+  if (request.resumed_identity) {
+    claim.status = load_socket_record(attachment.get_socket_path(), request);
+  }
+  if (claim.status) claim = claim_volumes(request, {name});
   if (!claim.status && !request.resumed_identity) release_volumes(request, claim.volumes);
   return claim;
 }
@@ -52,6 +91,7 @@ ClaimResult claim_device_volume(const ClaimRequest& request, const std::string& 
 Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
                         DeviceAttachment& attachment) {
   if (Status status = attachment.check_availability(); !status) return status;
+  const FileDescriptor announcement = announce_gateway(request.gateway);
   const std::string& name = arguments.volume_names.front();
   request.resumed_identity = attachment.read_attached_identity();
   ClaimResult claim = claim_device_volume(request, name, attachment);
@@ -66,24 +106,64 @@ Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
     claim = claim_device_volume(request, name, attachment);
   }
   if (!claim.status) return claim.status;
-  Status status = run_device_gateway(claim.volumes.front(), attachment, arguments.metrics_address);
+  Status status = run_device_gateway(
+      claim.volumes.front(),
+      {attachment.get_socket_path(), arguments.metrics_address, request.earlier_record},
+      attachment);
   if (!status && !attachment.read_attached_identity()) release_volumes(request, claim.volumes);
   return status;
 }
 
+Status check_since_option(const AttachArguments& arguments) {
+  if (arguments.base_snapshot_name.empty()) return {};
+  if (!arguments.device_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a block device has no dirty bitmap; use --since with --socket");
+  }
+  const auto volume_name = std::ranges::find_if_not(arguments.volume_names, is_snapshot_name);
+  if (volume_name == arguments.volume_names.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{0}' is not a snapshot; take one, and attach {0}@SNAPSHOT with --since",
+                    *volume_name);
+}
+
+Json describe_attachment(const AttachArguments& arguments) {
+  Json names = arguments.volume_names;
+  for (const std::string& name : arguments.volume_names) {
+    if (arguments.base_snapshot_name.empty()) break;
+    const std::string& base = arguments.base_snapshot_name;
+    names.push_back(is_snapshot_name(base) ? base : name.substr(0, name.find('@') + 1) + base);
+  }
+  return {{"volumes", names},
+          {"read_only", arguments.is_read_only},
+          {"allow_duplicate_writes", arguments.allows_duplicate_writes}};
+}
+
 // The claims precede the gateway's signal handling, so that a signal interrupts a wait for a pool.
-Status attach_volumes(const ClusterConfig& cluster, const AttachArguments& arguments) {
+Status attach_volumes(const ClusterConfig& config, const AttachArguments& arguments) {
+  if (Status status = check_since_option(arguments); !status) return status;
   if (arguments.is_read_only && arguments.is_forced) {
     return make_error(ErrorCode::kInvalidArgument, "--read-only fences no host; omit --force");
   }
-  ClaimRequest request{.cluster = cluster,
-                       .mode = arguments.get_mode(),
-                       .locate_volume = locate_volume_with_manager};
+  const Result<ClusterConfig> cluster =
+      exchange_token_for_host(config, describe_attachment(arguments));
+  if (!cluster) return forward_error(cluster);
+  // The host of a token has the option in its mapping.
+  ClaimRequest request{
+      .cluster = *cluster,
+      .mode = arguments.get_mode(),
+      .allows_duplicate_writes = arguments.allows_duplicate_writes && config.token.empty(),
+      .locate_volume = locate_volume_with_manager};
   if (arguments.device_path.empty()) {
     const auto identity = make_gateway_identity(arguments.socket_path);
     if (!identity) return forward_error(identity);
     request.gateway = *identity;
     return attach_to_socket(request, arguments);
+  }
+  if (arguments.is_reset) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--reset is only for --socket; 'nbd-client -d {}' discards a device's data",
+                      arguments.device_path);
   }
   if (arguments.volume_names.size() != 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -112,9 +192,15 @@ void add_attach_command(Command& root) {
                           "Unix socket to create, for nbd+unix:///VOLUME?socket=PATH"),
        command.add_option("--device", arguments->device_path,
                           "Block device for one volume, such as /dev/nbd0")});
+  command.add_option("--since", arguments->base_snapshot_name,
+                     "An earlier snapshot: serve the changes as qemu:dirty-bitmap:NAME");
   command.add_flag("--read-only", arguments->is_read_only,
                    "Only read, also while another host writes");
-  command.add_flag("--force", arguments->is_forced, "Fence the host that writes the volumes now");
+  command.add_flag("--force", arguments->is_forced, "Fence the writer that has the volumes now");
+  command.add_flag("--reset", arguments->is_reset,
+                   "Serve the socket although its volumes have changed; stop its clients first");
+  command.add_flag("--allow-duplicate-writes", arguments->allows_duplicate_writes,
+                   "With the cluster file, write shared volumes, which can apply a resend twice");
   const auto set_metrics_address = [arguments](const std::string& text) -> Status {
     const Result<Address> address = parse_address(text);
     if (!address) return forward_error(address);

@@ -1,12 +1,15 @@
 #include "cli/commands/bench_command.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <csignal>
 #include <fstream>
 
 #include "cli/bench_report.h"
 #include "cli/output.h"
+#include "cli/token_host.h"
 #include "config/units.h"
 
 namespace pairstore {
@@ -73,6 +76,18 @@ auto make_parser(Workload& workload, T Workload::* member, Result<T> (*parse)(st
   };
 }
 
+Status add_volume_weight(Workload* workload, const std::string& text) {
+  constexpr double kMaxWeight = 1e6;
+  double weight = 0;
+  if (!absl::SimpleAtod(text, &weight) || std::isnan(weight) || weight < 1 / kMaxWeight ||
+      weight > kMaxWeight) {
+    return make_error(ErrorCode::kInvalidArgument, "--weight is '{}'; use a number from {} to {}",
+                      text, 1 / kMaxWeight, kMaxWeight);
+  }
+  workload->volume_weights.push_back(weight);
+  return {};
+}
+
 void add_volume_options(Command& command, Workload& workload) {
   command.add_option("VOLUME", workload.volume_names,
                      "Volumes to write to (default: scratch volumes on every pool)");
@@ -107,6 +122,12 @@ void add_traffic_options(Command& command, Workload& workload) {
                   "Hosts, each with its own session and connections (0: 4 per volume)")
       .set_range(0, 100'000);
   command
+      .add_option("--session-rate", workload.max_session_rate,
+                  "With --rate: a host with more requests per second opens more sessions (0: one)")
+      .set_range(0, 1e9);
+  command.add_repeated_option("--weight", "FACTOR", std::bind_front(add_volume_weight, &workload),
+                              "With --rate, once for each volume: multiplies its hosts' rates");
+  command
       .add_option("--threads", workload.thread_count,
                   "Threads (0: a quarter of the cores, up to 8)")
       .set_range(0, 256);
@@ -127,6 +148,16 @@ void add_traffic_options(Command& command, Workload& workload) {
                               "Wait after which an unanswered request is an error");
 }
 
+Result<ClusterConfig> select_bench_credential(const ClusterConfig& config,
+                                              const Workload& workload) {
+  if (!config.token.empty() && workload.volume_names.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "scratch volumes need the cluster secret; with a token, name the volumes");
+  }
+  return exchange_token_for_host(
+      config, {{"volumes", workload.volume_names}, {"read_only", workload.is_read_only()}});
+}
+
 }  // namespace
 
 void add_bench_command(Command& root) {
@@ -144,8 +175,10 @@ void add_bench_command(Command& root) {
   command.add_option("--ready-file", arguments->ready_file,
                      "Create this file when the load starts");
   command.add_json_flag(arguments->is_json);
-  command.set_cluster_action(
-      [arguments](const ClusterConfig& cluster) { return run_bench(cluster, *arguments); });
+  command.set_cluster_action([arguments](const ClusterConfig& config) -> Status {
+    const Result<ClusterConfig> cluster = select_bench_credential(config, arguments->workload);
+    return cluster ? run_bench(*cluster, *arguments) : forward_error(cluster);
+  });
 }
 
 }  // namespace pairstore

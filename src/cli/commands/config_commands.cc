@@ -36,17 +36,31 @@ Status append_machines(const std::string& text, std::vector<std::string>& hosts)
   return {};
 }
 
-// expected_hosts describes the kCount hosts that text must name.
-template <size_t kCount>
-Status append_pair_hosts(const std::string& text, std::string_view expected_hosts,
-                         std::vector<std::array<std::string, kCount>>& pairs) {
+// expected_hosts describes the min_count to max_count hosts that text must name.
+Result<std::vector<std::string>> parse_pair_hosts(const std::string& text, size_t min_count,
+                                                  size_t max_count,
+                                                  std::string_view expected_hosts) {
   std::vector<std::string> hosts;
-  if (Status parsed = append_machines(text, hosts); !parsed) return parsed;
-  if (hosts.size() != kCount) {
-    return make_error(ErrorCode::kInvalidArgument, "'{}' names {} machines; give those of {}", text,
-                      hosts.size(), expected_hosts);
-  }
-  std::ranges::copy(hosts, pairs.emplace_back().begin());
+  if (Status parsed = append_machines(text, hosts); !parsed) return forward_error(parsed);
+  if (hosts.size() >= min_count && hosts.size() <= max_count) return hosts;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' names {} machines; give those of {}", text,
+                    hosts.size(), expected_hosts);
+}
+
+Status append_pair_machines(const std::string& text, std::vector<PairMachines>& pairs) {
+  const auto hosts = parse_pair_hosts(
+      text, kControllerCount + kQuorumShelfCount, kControllerCount + kMaxShelfCount,
+      fmt::format("2 controllers and {} to {} shelves", kQuorumShelfCount, kMaxShelfCount));
+  if (!hosts) return forward_error(hosts);
+  pairs.push_back(*hosts);
+  return {};
+}
+
+Status append_controller_hosts(const std::string& text,
+                               std::vector<std::array<std::string, kControllerCount>>& pairs) {
+  const auto hosts = parse_pair_hosts(text, kControllerCount, kControllerCount, "2 controllers");
+  if (!hosts) return forward_error(hosts);
+  std::ranges::copy(*hosts, pairs.emplace_back().begin());
   return {};
 }
 
@@ -84,9 +98,9 @@ void add_generate_command(Command& parent) {
   command.add_option("DIR", arguments->directory, "Output directory").set_required();
   command
       .add_repeated_option(
-          "--pair", "A,B,SHELF0,SHELF1,SHELF2",
+          "--pair", "A,B,SHELF0,SHELF1,SHELF2[,SHELF]...",
           [arguments](const std::string& text) {
-            return append_pair_hosts(text, "2 controllers and 3 shelves", arguments->pairs);
+            return append_pair_machines(text, arguments->pairs);
           },
           "Machines of a pair's controllers and shelves; repeatable")
       .set_required();
@@ -101,13 +115,13 @@ void add_generate_command(Command& parent) {
   command.add_repeated_option(
       "--nvme", "A,B",
       [arguments](const std::string& text) {
-        return append_pair_hosts(text, "2 controllers", arguments->nvme_hosts);
+        return append_controller_hosts(text, arguments->nvme_hosts);
       },
       "Serve unencrypted NVMe/TCP on these addresses of a pair's controllers; once per --pair");
   command.add_repeated_option(
       "--iscsi", "A,B",
       [arguments](const std::string& text) {
-        return append_pair_hosts(text, "2 controllers", arguments->iscsi_hosts);
+        return append_controller_hosts(text, arguments->iscsi_hosts);
       },
       "Serve unencrypted iSCSI on these addresses of a pair's controllers; once per --pair");
   command.add_option("--data-directory", arguments->data_directory, "Holds each node's directory");

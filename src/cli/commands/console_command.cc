@@ -18,7 +18,8 @@ Status print_console_urls(const ClusterConfig& config) {
   print_notice(
       "Open the URL in a browser, and sign in with a token from one of:\n"
       "  pairstore token create NAME                         # read-only\n"
-      "  pairstore token create NAME --role administrator    # also takeover and giveback");
+      "  pairstore token create NAME --role operator         # also takeover and giveback\n"
+      "  pairstore token create NAME --role administrator    # also what cannot be undone");
   return {};
 }
 

@@ -16,6 +16,7 @@ struct DevArguments {
   std::string pair_name;
   uint64_t bytes_per_second = 0;
   uint64_t pair_count = 1;
+  uint64_t shelf_count = kQuorumShelfCount;
   Duration timeout = std::chrono::seconds(30);
 
   [[nodiscard]] LocalCluster get_cluster() const { return LocalCluster(directory); }
@@ -47,13 +48,29 @@ void add_up_command(Command& dev, const SharedDevArguments& arguments) {
   Command up = add_dev_command(dev, *arguments, "up", "Create or restart the cluster");
   const Option pairs = up.add_option("--pairs", arguments->pair_count, "Controller pairs")
                            .set_range(1, kMaxLocalPairs);
+  const Option shelves = up.add_option("--shelves", arguments->shelf_count, "Shelves of each pair")
+                             .set_range(kQuorumShelfCount, kMaxShelfCount);
   const auto get_options = add_cluster_options(up);
   up.add_duration_option("--timeout", arguments->timeout, "How long to wait for the pools");
   up.set_action([=] {
     GeneratorOptions options = get_options();
     if (pairs.is_given()) options.pair_count = arguments->pair_count;
+    if (shelves.is_given()) options.shelf_count = arguments->shelf_count;
     const Status started = arguments->get_cluster().start_cluster(options, arguments->timeout);
     return started ? print_usage_notes(arguments->directory) : started;
+  });
+}
+
+void add_shelf_addition_command(Command& dev, const SharedDevArguments& arguments) {
+  Command command = add_dev_command(dev, *arguments, "add-shelf",
+                                    "Start one more shelf and widen a pair's stripes onto it");
+  command.add_option("PAIR", arguments->pair_name, "Pair name, such as pair0").set_required();
+  command.set_action([arguments]() -> Status {
+    const Result<std::string> name =
+        arguments->get_cluster().add_shelf(arguments->pair_name, arguments->timeout);
+    if (!name) return forward_error(name);
+    fmt::print("{} is in use\n", *name);
+    return {};
   });
 }
 
@@ -108,6 +125,7 @@ void add_dev_commands(Command& root) {
         fmt::print("{} is active\n", *name);
         return {};
       });
+  add_shelf_addition_command(dev, arguments);
   add_node_commands(dev, arguments);
   add_link_command(dev, arguments, "cut-link", "Drop all traffic of a pair link", /*is_cut=*/true);
   add_link_command(dev, arguments, "heal-link", "Restore a pair link", /*is_cut=*/false);

@@ -9,28 +9,33 @@
 #include "config/units.h"
 #include "manager/admin/disk_operations.h"
 #include "manager/admin/running_configuration.h"
+#include "manager/admin/shelf_operations.h"
 
 namespace pairstore {
 namespace {
 
 struct DiskArguments {
-  std::string name;  // Of a disk or a pool.
+  std::string name;  // Of a disk, a shelf or a pool.
   bool is_json = false;
   bool accepts_data_loss = false;
+  bool skips_wait = false;
 };
 using Arguments = std::shared_ptr<DiskArguments>;
 
 Json describe_disk(const PoolView& view, const proto::DataDiskStatus& disk) {
   const PoolLocator& pool = view.pool;
-  const DiskAddress address{static_cast<uint16_t>(disk.shelf_index() % kShelfCount),
+  const DiskAddress address{static_cast<uint16_t>(disk.shelf_index()),
                             static_cast<uint16_t>(disk.slot_index())};
-  const bool is_only_slow = disk.is_slow() && disk.health() == proto::DISK_HEALTH_ONLINE;
-  const std::string health = is_only_slow ? "slow" : proto::DiskHealth_Name(disk.health());
+  std::string health = proto::DiskHealth_Name(disk.health());
+  if (disk.health() == proto::DISK_HEALTH_ONLINE) {
+    if (disk.is_draining()) health = "draining";
+    if (disk.is_slow()) health = "slow";
+  }
   const Uuid uuid = Uuid::from_bytes(disk.disk_uuid()).value_or(Uuid());
   return {{"name", get_data_disk_name(pool, address)},
           {"uuid", uuid.is_nil() ? "" : uuid.to_text()},
           {"pool", pool.get_pool().name},
-          {"shelf", pool.get_pair().shelves[address.shelf_index].name},
+          {"shelf", get_shelf_name(pool, address.shelf_index)},
           {"state", absl::AsciiStrToLower(absl::StripPrefix(health, "DISK_HEALTH_"))},
           {"size_bytes",
            disk.size_bytes() != 0
@@ -121,7 +126,9 @@ Task<Status> run_grow(Arguments arguments, Runtime& runtime, const ClusterConfig
   std::vector<Error> errors;
   for (const PoolLocator& pool : pools) {
     const Result<uint64_t> size_bytes = co_await grow_disks(runtime, pool);
-    if (size_bytes) {
+    if (size_bytes && pool.get_pair().has_devices()) {
+      fmt::print("{} uses the current sizes of its disks\n", pool.get_pool().name);
+    } else if (size_bytes) {
       fmt::print("The data disks of {} have {} each\n", pool.get_pool().name,
                  format_rounded_size(*size_bytes));
     } else {
@@ -129,6 +136,40 @@ Task<Status> run_grow(Arguments arguments, Runtime& runtime, const ClusterConfig
     }
   }
   co_return combine_errors(errors);
+}
+
+Task<Status> run_add_shelf(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<ShelfLocator> shelf = find_shelf(config, arguments->name);
+  if (!shelf) co_return forward_error(shelf);
+  const Status status = co_await add_shelf(runtime, *shelf);
+  if (status) {
+    fmt::print("Added {}; `pairstore status` shows the data that is not restriped yet\n",
+               arguments->name);
+  }
+  co_return status;
+}
+
+void print_drain_progress(const PoolLocator& pool, uint64_t remaining_bytes) {
+  fmt::print(stderr, "{}: {} left to restripe\n", pool.get_pool().name,
+             format_rounded_size(remaining_bytes));
+}
+
+Task<Status> run_retire_shelf(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<ShelfLocator> shelf = find_shelf(config, arguments->name);
+  if (!shelf) co_return forward_error(shelf);
+  const Status status =
+      co_await retire_shelf(runtime, *shelf, !arguments->skips_wait, print_drain_progress);
+  if (!status) co_return status;
+  if (shelf->shelf_index < kQuorumShelfCount) {
+    fmt::print("{} {}, but keeps its mailbox and log; docs/shelves.md shows how to move those\n",
+               arguments->name, arguments->skips_wait ? "is being drained" : "holds no more data");
+  } else if (arguments->skips_wait) {
+    fmt::print("Draining {}; stop it once `pairstore status` shows it as unused\n",
+               arguments->name);
+  } else {
+    fmt::print("{} holds no more data, and can be stopped\n", arguments->name);
+  }
+  co_return status;
 }
 
 Task<Status> run_scrub(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
@@ -143,7 +184,7 @@ Task<Status> run_scrub(Arguments arguments, Runtime& runtime, const ClusterConfi
 
 void add_disk_commands(Command& root) {
   const auto arguments = std::make_shared<DiskArguments>();
-  Command disk = root.add_subcommand("disk", "List, fail, replace, add, grow and scrub data disks");
+  Command disk = root.add_subcommand("disk", "Manage data disks and data shelves");
   Command list = disk.add_subcommand("list", "Show the state of every data disk");
   list.add_json_flag(arguments->is_json);
   list.set_cluster_task(std::bind_front(run_list, arguments));
@@ -158,7 +199,8 @@ void add_disk_commands(Command& root) {
     return command;
   };
   add_command("fail", "DISK", "Take a disk out of service", run_fail);
-  add_command("replace", "DISK", "Open a disk's file as a new disk, and rebuild it", run_replace)
+  add_command("replace", "DISK",
+              "Open a disk's file or a spare device as a new disk, and rebuild it", run_replace)
       .add_flag("--accept-data-loss", arguments->accepts_data_loss,
                 "Give up the data that only the original disk could provide");
   add_command("add", "POOL", "Install the disks that were added to the cluster file", run_add);
@@ -166,7 +208,12 @@ void add_disk_commands(Command& root) {
       "grow", "Extend the data disks, online, so that a full pool keeps parity with a shelf down");
   grow.add_option("POOL", arguments->name, "A name from `pairstore status` (default: every pool)");
   grow.set_cluster_task(std::bind_front(run_grow, arguments));
+  add_command("add-shelf", "SHELF", "Widen the stripes of a pair's pools onto a new shelf",
+              run_add_shelf);
+  add_command("retire-shelf", "SHELF", "Move all data off a shelf", run_retire_shelf)
+      .add_flag("--no-wait", arguments->skips_wait, "Return once the drain has started");
   add_command("scrub", "POOL", "Verify and repair all data and parity, online", run_scrub);
+  add_device_commands(disk);
 }
 
 }  // namespace pairstore

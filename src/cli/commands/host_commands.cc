@@ -4,12 +4,13 @@
 
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/listing_options.h"
 #include "cli/output.h"
 #include "config/config_file.h"
 #include "config/private_file.h"
 #include "config/units.h"
 #include "manager/admin/host_path_report.h"
-#include "protocol/principal.h"
+#include "protocol/api/credentials.h"
 
 namespace pairstore {
 namespace {
@@ -20,6 +21,9 @@ struct HostArguments {
   std::string nqn;
   std::vector<std::string> iqns;
   std::optional<Json> overlap;  // The body of the request.
+  std::string group_name;
+  Json label_changes;
+  ListingArguments listing;
   bool allows_nqn_alone = false;
   bool requires_tls = false;
   bool allows_multiple_addresses = false;
@@ -45,7 +49,8 @@ struct HostArguments {
 };
 
 void print_host_table(const Json& hosts) {
-  Table table{{"HOST", "CREDENTIAL ID", "NQN", "NQN ALONE", "NVME TLS", "IQNS", "OVERLAP"}};
+  Table table{{"HOST", "CREDENTIAL ID", "NQN", "NQN ALONE", "NVME TLS", "IQNS", "OVERLAP", "GROUP",
+               "LABELS"}};
   for (const Json& host : hosts) {
     const std::string nqn = host["nqn"];
     const Json overlap = host.value("overlap", Json());
@@ -55,7 +60,8 @@ void print_host_table(const Json& hosts) {
     table.push_back({host["name"], host["credential_id"], nqn.empty() ? "-" : nqn,
                      host["allow_nqn_alone"].get<bool>() ? "allowed" : "refused",
                      host.value("require_tls", false) ? "required" : "optional",
-                     fmt::format("{}", fmt::join(iqns, ",")), overlap_end});
+                     fmt::format("{}", fmt::join(iqns, ",")), overlap_end, host.value("group", "-"),
+                     format_labels(host)});
   }
   print_table(table);
 }
@@ -72,7 +78,25 @@ Status check_replaceable(const std::string& path, const std::string& host_name) 
                     path, host_name);
 }
 
-// The keys are derived here, so that no secret passes through the API.
+// With the cluster secret the keys are derived here, so that none passes through the API.
+Result<std::string> make_host_file(const ApiCaller& api, const HostArguments& arguments,
+                                   const Json& description) {
+  const bool has_token = !api.config.token.empty();
+  const Result<Json> host =
+      has_token ? api.send_request("POST", arguments.get_path("/secrets")) : description;
+  const auto credential_id =
+      host ? parse_credential_id(host->value("credential_id", "")) : forward_error(host);
+  if (!credential_id) return forward_error(credential_id);
+  ClusterConfig config = api.config;
+  config.principal = {arguments.name, *credential_id};
+  std::map<std::string, std::string> secrets =
+      has_token ? host->value("secrets", std::map<std::string, std::string>())
+                : derive_host_secrets(api.config.secret, config.principal, host->contains("iqns"));
+  config.secret = secrets["secret"];
+  secrets.erase("secret");
+  return format_host_config(config, secrets);
+}
+
 Status request_host_file(const ApiCaller& api, const HostArguments& arguments,
                          const ApiRequest& request) {
   const std::string path =
@@ -86,25 +110,8 @@ Status request_host_file(const ApiCaller& api, const HostArguments& arguments,
         host.error().message, arguments.name);
   }
   if (!host) return forward_error(host);
-  const auto credential_id = parse_credential_id(host->value("credential_id", ""));
-  if (!credential_id) return forward_error(credential_id);
-
-  const std::string& secret = api.config.secret;
-  ClusterConfig config = api.config;
-  config.principal = {arguments.name, *credential_id};
-  config.secret = derive_handshake_key(secret, config.principal);
-  const Principal& principal = config.principal;
-  std::map<std::string, std::string> secrets{
-      {"nvme_secret", derive_nvme_secret(secret, principal, HostKeyUse::kNvmeHost)},
-      {"nvme_controller_secret",
-       derive_nvme_secret(secret, principal, HostKeyUse::kNvmeController)}};
-  if (host->contains("iqns")) {  // Gateways of earlier releases refuse these keys.
-    secrets["iscsi_secret"] = derive_iscsi_secret(secret, principal, HostKeyUse::kIscsiHost);
-    secrets["iscsi_target_secret"] =
-        derive_iscsi_secret(secret, principal, HostKeyUse::kIscsiTarget);
-  }
-  const std::string text = format_host_config(config, secrets);
-  if (const Status status = write_private_file(path, text); !status) {
+  const Result<std::string> text = make_host_file(api, arguments, *host);
+  if (const Status status = text ? write_private_file(path, *text) : forward_error(text); !status) {
     return make_error(status.error().code, "{}; write the file with 'pairstore host export {}'",
                       status.error().message, arguments.name);
   }
@@ -170,8 +177,21 @@ Status delete_host(const ApiCaller& api, const HostArguments& arguments) {
 }
 
 Status list_hosts(const ApiCaller& api, const HostArguments& arguments) {
-  return print_response(api.send_request("GET", "/v1/hosts"), arguments.is_json,
-                        [](const Json& listing) { print_host_table(listing.at("hosts")); });
+  return print_response(arguments.listing.fetch_listing(api, "/v1/hosts", "hosts"),
+                        arguments.is_json, [](const Json& listing) {
+                          print_host_table(listing.at("hosts"));
+                          print_next_page_notice(listing);
+                        });
+}
+
+Status label_host(const ApiCaller& api, const HostArguments& arguments) {
+  return check_response(api.send_request("PATCH", arguments.get_path("/labels"),
+                                         {{"labels", arguments.label_changes}}));
+}
+
+Status set_host_group(const ApiCaller& api, const HostArguments& arguments) {
+  return check_response(
+      api.send_request("PUT", arguments.get_path("/group"), {{"group", arguments.group_name}}));
 }
 
 void print_path_table(const Json& hosts) {
@@ -230,10 +250,22 @@ void add_host_commands(Command& root) {
       add_command("set-iqn", "Replace the iSCSI initiator names of a host", set_host_iqns);
   const Command remove =
       add_command("delete", "Revoke a host and remove its mappings", delete_host);
+  Command label = add_command("label", "Set or remove labels of a host", label_host);
+  Command set_group = add_command(
+      "set-group", "Move a host to a host group, whose volumes replace its former group's",
+      set_host_group);
+  const Command leave_group = add_command(
+      "leave-group", "Unmap a host from its group's volumes, and remove it from the group",
+      set_host_group);
 
-  for (Command command : {create, rotate, finish, rewrite, set_nqn, set_iqn, remove}) {
+  for (Command command :
+       {create, rotate, finish, rewrite, set_nqn, set_iqn, remove, label, set_group, leave_group}) {
     command.add_option("NAME", arguments->name, "Host name").set_required();
   }
+  add_label_operands(label, arguments->label_changes);
+  set_group.add_option("GROUP", arguments->group_name, "The host group").set_required();
+  arguments->listing.add_options(list);
+  arguments->listing.add_filter(list, "group", "NAME", "Only those of this host group");
   for (Command command : {create, rotate, rewrite}) {
     command.add_option("--output", arguments->output_path,
                        "Path of the host file (default: NAME.toml)");

@@ -9,7 +9,7 @@
 #include "config/controller_values.h"
 #include "frontend/iscsi/identifiers.h"
 #include "frontend/scsi/inquiry.h"
-#include "host/client/pool_client.h"
+#include "manager/admin/admin_client.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -59,13 +59,14 @@ Task<Status> fetch_luns(Runtime& runtime, PoolView view, std::string host_name, 
     co_return make_error(ErrorCode::kUnavailable, "the LUNs of pool {} are unknown: {}",
                          view.pool.get_pool().name, reason);
   }
-  const PoolClientOptions options{.request_timeout = kLunQueryTimeout, .is_logging_enabled = false};
-  const auto client = create_pool_client(runtime, view.pool, options);
-  const Result<proto::QueryResult> hosts = co_await client->query_volumes(kHostRecordSelector);
+  proto::Query query;
+  query.set_volume_name(kHostRecordSelector);
+  const auto hosts = co_await send_pool_query(runtime, view.pool, query, kLunQueryTimeout);
   if (Status status = hosts ? check_iscsi_host(*hosts, host_name) : forward_error(hosts); !status) {
     co_return status;
   }
-  const Result<proto::QueryResult> volumes = co_await client->query_volumes("");
+  query.clear_volume_name();
+  const auto volumes = co_await send_pool_query(runtime, view.pool, query, kLunQueryTimeout);
   if (!volumes) co_return forward_error(volumes);
   append_luns(view, *volumes, host_name, *luns);
   co_return Status();

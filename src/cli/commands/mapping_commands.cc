@@ -7,6 +7,7 @@ namespace {
 struct MappingArguments {
   std::string volume_name;
   std::string host_name;
+  bool is_host_group = false;
   bool is_read_only = false;
   bool allows_duplicate_writes = false;
 
@@ -14,7 +15,7 @@ struct MappingArguments {
     return make_resource_path("volumes", volume_name, suffix);
   }
   [[nodiscard]] std::string get_mapping_path() const {
-    return get_path("/hosts/" + encode_path_segment(host_name));
+    return get_path((is_host_group ? "/host-groups/" : "/hosts/") + encode_path_segment(host_name));
   }
 };
 
@@ -72,10 +73,13 @@ void add_mapping_commands(Command& volume) {
 
   for (Command command : {map, unmap}) {
     command.add_option("HOST", arguments->host_name, "Host name").set_required();
+    command.add_flag("--host-group", arguments->is_host_group,
+                     "HOST is a host group: all of its present and future hosts");
   }
   map.add_flag("--read-only", arguments->is_read_only, "Refuse the host's writes");
-  map.add_flag("--allow-duplicate-writes", arguments->allows_duplicate_writes,
-               "Let the host write a shared volume over NVMe, which can apply a retry twice");
+  map.add_flag(
+      "--allow-duplicate-writes", arguments->allows_duplicate_writes,
+      "Let the host write a shared volume over NBD, NVMe or iSCSI, which can apply a retry twice");
   claim.add_option("--host", arguments->host_name, "The new writer").set_required();
 }
 

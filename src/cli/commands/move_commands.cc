@@ -26,6 +26,7 @@ struct MoveArguments {
   bool includes_group = false;
   bool skips_wait = false;
   bool accepts_data_loss = false;
+  bool is_destination_stopped = false;
   bool is_json = false;
 };
 
@@ -112,15 +113,10 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
   if (!listing) return forward_error(listing);
   for (const Json& move : listing->at("moves")) {
     if (!absl::c_linear_search(move.at("volumes"), Json(arguments.name))) continue;
-    // Such a manager does not read the request's body.
-    if (arguments.accepts_data_loss && !move.contains("prepared")) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the manager runs release 0.1.0, which does not support "
-                        "--accept-data-loss; upgrade the managers first");
-    }
+    Json body{{"accept_data_loss", arguments.accepts_data_loss}};
+    if (arguments.is_destination_stopped) body["destination_stopped"] = true;
     const std::string path = make_resource_path("moves", move.at("id").get<std::string>());
-    return check_response(
-        api.send_request("DELETE", path, {{"accept_data_loss", arguments.accepts_data_loss}}));
+    return check_response(api.send_request("DELETE", path, body));
   }
   return make_error(ErrorCode::kNotFound,
                     "no pool reports a move of '{}'; see `pairstore move list`", arguments.name);
@@ -220,6 +216,8 @@ void add_move_commands(Command& root) {
   cancel.add_option("NAME", arguments->name, "Any volume of the move").set_required();
   cancel.add_flag("--accept-data-loss", arguments->accepts_data_loss,
                   "In the cutover: give up the offline destination for good, with its writes");
+  cancel.add_flag("--destination-stopped", arguments->is_destination_stopped,
+                  "Confirm that both controllers of the destination are stopped or powered off");
 }
 
 }  // namespace pairstore

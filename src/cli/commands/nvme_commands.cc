@@ -14,7 +14,10 @@
 #include "frontend/nvme/tls_keys.h"
 #include "host/client/cluster_client.h"
 #include "host/initiator/nvme_driver.h"
+#include "manager/admin/admin_client.h"
+#include "protocol/api/volume_locator.h"
 #include "protocol/volume_identity.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
@@ -25,6 +28,8 @@ struct NvmeArguments {
   bool is_json = false;
 };
 
+// Outlasts a takeover.
+constexpr Duration kNamespaceQueryTimeout = std::chrono::seconds(15);
 constexpr TargetProtocol kNvmeProtocol{"NVMe", kNvmeAddressKey, &ControllerConfig::nvme_address};
 
 // The NQN and the NSIDs depend on the pool's mailbox record.
@@ -65,10 +70,32 @@ Task<Status> list_subsystems(std::shared_ptr<NvmeArguments> arguments, Runtime& 
   co_return print_subsystems(views, arguments->is_json);
 }
 
+Task<Result<VolumeDescription>> find_namespace(Runtime& runtime, const ClusterConfig& config,
+                                               std::string name) {
+  if (config.token.empty()) {
+    ClusterClient client(runtime, config, {});
+    co_return co_await client.find_volume(name);
+  }
+  const Result<PoolLocator> pool = co_await locate_volume_with_manager(runtime, config, name);
+  if (!pool) co_return forward_error(pool);
+  proto::Query query;
+  query.set_volume_name(name);
+  const auto contents = co_await send_pool_query(runtime, *pool, query, kNamespaceQueryTimeout);
+  if (!contents) co_return forward_error(contents);
+  if (contents->volumes().empty()) co_return make_missing_volume_error(name);
+  VolumeDescription volume;
+  volume.pool = *pool;
+  volume.id = contents->volumes(0).id();
+  volume.identity = contents->volumes(0).identity();
+  if (!volume.identity.uuid().empty()) co_return volume;
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "pool {} runs release 0.1.0, so the path needs the cluster secret",
+                       pool->get_pool().name);
+}
+
 Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& runtime,
                              const ClusterConfig& config) {
-  ClusterClient client(runtime, config, {});
-  const Result<VolumeDescription> volume = co_await client.find_volume(arguments->volume_name);
+  const auto volume = co_await find_namespace(runtime, config, arguments->volume_name);
   if (!volume) co_return forward_error(volume);
   // A host file cannot read the mailbox record, and lacks the secret that legacy UUIDs derive from.
   if (arguments->is_json || volume->identity.uuid().empty()) {

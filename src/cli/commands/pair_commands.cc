@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/idle_hosts.h"
+#include "cli/commands/unsafe_writers.h"
 #include "cli/output.h"
 #include "config/topology.h"
 #include "manager/admin/rolling_restart.h"
@@ -29,15 +32,23 @@ Status request_pair_table(const SharedPairArguments& arguments, const char* meth
   return print_response(api.send_request(method, path), arguments->is_json, print_pair_table);
 }
 
-Status change_pair(const SharedPairArguments& arguments, const char* method, const ApiCaller& api) {
-  return check_response(api.send_request(method, make_resource_path("pairs", arguments->name)));
+Status add_pair(const SharedPairArguments& arguments, const ApiCaller& api) {
+  return check_response(api.send_request("PUT", make_resource_path("pairs", arguments->name)));
 }
 
 // The pair's nodes may be stopped next, and only they redirect a host whose volume has just moved.
 Status remove_pair(const SharedPairArguments& arguments, const ApiCaller& api) {
-  Status status = change_pair(arguments, "DELETE", api);
-  if (status) wait_for_idle_hosts();
-  return status;
+  const auto response = api.send_request("DELETE", make_resource_path("pairs", arguments->name));
+  if (!response) return forward_error(response);
+  if (const auto names = response->value("deleted_volumes", std::vector<std::string>());
+      !names.empty()) {
+    print_notice(
+        fmt::format("these deleted volumes remain on {0}, and can be undeleted after `pairstore "
+                    "pair add {0}`: {1}",
+                    arguments->name, fmt::join(names, ", ")));
+  }
+  wait_for_idle_hosts();
+  return {};
 }
 
 Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime,
@@ -49,6 +60,12 @@ Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime
   for (const PairConfig& pair : std::span(config.pairs).subspan(first_pools->front().pair_index)) {
     pairs.push_back(*find_pair_pools(config, pair.name));
   }
+  std::vector<PoolLocator> pools;
+  for (const auto& pair_pools : pairs)
+    pools.insert(pools.end(), pair_pools.begin(), pair_pools.end());
+  const auto check =
+      check_upgraded_writers(runtime, pools, arguments->move_options.report_progress);
+  if (const Status status = co_await check; !status) co_return status;
   const Task<Status> restart = restart_pairs(runtime, pairs, arguments->move_options);
   co_return co_await restart;
 }
@@ -63,7 +80,7 @@ void add_pair_commands(Command& root) {
       .add_json_flag(arguments->is_json);
   for (Command command : {
            add_api_command(pair, "add", "Start placing volumes on a running pair",
-                           std::bind_front(change_pair, arguments, "PUT")),
+                           std::bind_front(add_pair, arguments)),
            add_api_command(pair, "remove", "Stop using a drained pair",
                            std::bind_front(remove_pair, arguments)),
        }) {

@@ -2,6 +2,7 @@
 
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/volume_selection.h"
 #include "cli/output.h"
 #include "config/units.h"
 #include "protocol/volume_rules.h"
@@ -13,7 +14,8 @@ constexpr size_t kSnapshotsPerPage = 5000;
 
 struct SnapshotArguments {
   std::string name;
-  std::vector<std::string> volume_names;
+  VolumeSelection selection;
+  uint64_t lock_seconds = 0;
   bool is_confirmed = false;
   bool is_forced = false;
   bool is_json = false;
@@ -21,11 +23,14 @@ struct SnapshotArguments {
 
 // Accepts VOLUME@NAME as the short form of NAME --volume VOLUME.
 Json make_snapshot_set(const SnapshotArguments& arguments) {
-  if (!arguments.volume_names.empty() || !is_snapshot_name(arguments.name)) {
-    return {{"name", arguments.name}, {"volumes", arguments.volume_names}};
+  VolumeSelection selection = arguments.selection;
+  std::string name = arguments.name;
+  if (selection.volume_names.empty() && is_snapshot_name(name)) {
+    std::tie(selection.volume_names.emplace_back(), name) = split_snapshot_name(arguments.name);
   }
-  const auto [volume_name, name] = split_snapshot_name(arguments.name);
-  return {{"name", name}, {"volumes", Json::array({volume_name})}};
+  Json body = selection.make_body(name);
+  if (arguments.lock_seconds != 0) body["lock_seconds"] = arguments.lock_seconds;
+  return body;
 }
 
 std::string format_group(const Json& snapshot) {
@@ -33,14 +38,15 @@ std::string format_group(const Json& snapshot) {
 }
 
 void print_snapshot_table(const Json& listing) {
-  Table table{{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "POOL", "GROUP"}};
+  Table table{{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "POOL", "LOCKED UNTIL", "GROUP"}};
   for (const Json& snapshot : listing.at("snapshots")) {
     const Json exclusive_bytes = snapshot.value("exclusive_bytes", Json());
     table.push_back({make_snapshot_name(snapshot["volume"].get<std::string>(),
                                         snapshot["name"].get<std::string>()),
                      snapshot["created"], format_rounded_size(snapshot["size_bytes"]),
                      exclusive_bytes.is_null() ? "-" : format_rounded_size(exclusive_bytes),
-                     snapshot["pool"], format_group(snapshot)});
+                     snapshot["pool"], snapshot.value("locked_until", "-"),
+                     format_group(snapshot)});
   }
   print_table(table);
 }
@@ -67,7 +73,13 @@ Status fetch_snapshots(const ApiCaller& api, const std::string& volume_name, Jso
 }
 
 Status list_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
-  std::set<std::string> volume_names(arguments.volume_names.begin(), arguments.volume_names.end());
+  const VolumeSelection& selection = arguments.selection;
+  std::set<std::string> volume_names(selection.volume_names.begin(), selection.volume_names.end());
+  if (!selection.group_name.empty()) {
+    const auto group = api.send_request("GET", make_resource_path("groups", selection.group_name));
+    if (!group) return forward_error(group);
+    volume_names.merge(group->at("volumes").get<std::set<std::string>>());
+  }
   if (volume_names.empty()) volume_names.emplace();
   Result<Json> listing = Json{{"snapshots", Json::array()}, {"errors", Json::array()}};
   for (const std::string& volume_name : volume_names) {
@@ -78,6 +90,11 @@ Status list_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) 
 
 Status create_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
   return check_response(api.send_request("POST", "/v1/snapshots", make_snapshot_set(arguments)));
+}
+
+Status lock_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
+  return check_response(
+      api.send_request("POST", "/v1/snapshots/lock", make_snapshot_set(arguments)));
 }
 
 Status delete_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
@@ -106,23 +123,25 @@ void add_snapshot_commands(Command& root) {
                                auto action) {
     Command command = add_api_command(
         snapshot, name, description, [=](const ApiCaller& api) { return action(api, *arguments); });
-    const auto add_volume = [arguments](const std::string& volume_name) {
-      arguments->volume_names.push_back(volume_name);
-      return Status();
-    };
-    command.add_repeated_option("--volume", "VOLUME", add_volume, "A volume; repeat for several");
+    arguments->selection.add_options(command);
     return command;
   };
-  const Command create =
+  Command create =
       add_command("create", "Snapshot volumes at one consistent point", create_snapshots);
   Command list = add_command("list", "List snapshots", list_snapshots);
+  Command lock = add_command("lock", "Let nobody delete a snapshot for a time", lock_snapshots);
   Command restore = add_command("restore", "Roll volumes back to a snapshot", restore_snapshots);
   const Command remove =
       add_command("delete", "Delete a snapshot; its clones remain", delete_snapshots);
 
-  for (Command command : {create, restore, remove}) {
+  for (Command command : {create, lock, restore, remove}) {
     command.add_option("NAME", arguments->name, "Snapshot name, or VOLUME@NAME").set_required();
   }
+  add_seconds_option(create, "--lock", arguments->lock_seconds,
+                     "Let nobody delete the snapshots for this long, such as 7d");
+  add_seconds_option(lock, "--for", arguments->lock_seconds,
+                     "Time from now, such as 7d; a lock can only be extended")
+      .set_required();
   restore.add_flag("--yes", arguments->is_confirmed, "Confirm that later writes are discarded");
   restore.add_flag("--force", arguments->is_forced,
                    "Fence the hosts that write the volumes, and ignore persistent reservations");

@@ -3,6 +3,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "config/units.h"
+#include "manager/admin/relay_client.h"
 #include "manager/admin/status_report.h"
 #include "protocol/host_paths.h"
 #include "runtime/condition.h"
@@ -44,6 +45,57 @@ std::string describe_space(const Json& pool) {
       format_rounded_size(pool["reserved_bytes"]), format_rounded_size(pool["snapshot_bytes"]));
 }
 
+std::vector<std::string> describe_late_protection(const Json& pool) {
+  std::vector<std::string> notes;
+  const Json protection = pool.value("protection", Json::object());
+  for (const Json& schedule : protection.value("overdue_schedules", Json::array())) {
+    notes.push_back(fmt::format("Schedule {} is overdue: {}", schedule["name"].get<std::string>(),
+                                schedule["reason"].get<std::string>()));
+  }
+  for (const Json& entry : protection.value("late_replications", Json::array())) {
+    notes.push_back(
+        fmt::format("Replication {} is {} s behind{}", entry["name"].get<std::string>(),
+                    entry["lag_seconds"].dump(),
+                    entry["reason"].is_null() ? "" : ": " + entry["reason"].get<std::string>()));
+  }
+  return notes;
+}
+
+void append_disk_notes(const Json& pool, Table& notes) {
+  const auto name = pool["name"].get<std::string>();
+  const auto add_note = [&](const std::string& text) { notes.push_back({name, text}); };
+  if (const auto disks = pool.value("slow_disks", std::vector<std::string>()); !disks.empty()) {
+    add_note(fmt::format(
+        "Much slower than the other disks: {}; check the device and the network to the shelf",
+        fmt::join(disks, ", ")));
+  }
+  if (pool["unprotected_bytes"] != 0) {
+    add_note(format_rounded_size(pool["unprotected_bytes"]) +
+             " of data has no parity, and would be lost with one more disk");
+  }
+  if (pool["lacks_parity_reserve"].get<bool>()) {
+    add_note(
+        "Its disks are too small to keep parity if a shelf fails when the pool is full; run "
+        "`pairstore disk grow " +
+        name + "`");
+  }
+  if (const uint64_t size_bytes = pool.value("restriping_bytes", uint64_t{0});
+      size_bytes != 0 && pool["degraded_bytes"] == 0) {
+    add_note(fmt::format("{} of data is not in {}+{} stripes on the current shelves yet",
+                         format_rounded_size(size_bytes), pool["data_column_count"].dump(),
+                         pool["parity_column_count"].dump()));
+  }
+  if (pool["degraded_bytes"] != 0) {
+    add_note(format_rounded_size(pool["degraded_bytes"]) +
+             " of data has reduced redundancy; see `pairstore disk list`");
+  }
+  for (const auto& [key, label] :
+       {std::pair("rebuild", "Rebuilding: "), {"scrub", "Scrubbing: "}}) {
+    if (pool[key].is_null()) continue;
+    add_note(label + format_usage(pool[key]["completed_bytes"], pool[key]["total_bytes"]));
+  }
+}
+
 void append_pool_notes(const Json& pool, Table& notes) {
   const auto get_text = [&pool](const char* key) { return pool[key].get<std::string>(); };
   const auto add_note = [&](const std::string& text) { notes.push_back({get_text("name"), text}); };
@@ -60,6 +112,9 @@ void append_pool_notes(const Json& pool, Table& notes) {
   }
   if (!get_text("mirror_obstacle").empty()) {
     add_note("The mirror is not in sync: " + get_text("mirror_obstacle"));
+  }
+  if (const std::string obstacle = pool.value("local_log_obstacle", ""); !obstacle.empty()) {
+    add_note("The shelves log instead of the controllers: " + obstacle);
   }
   if (pool["journal_damaged_range_count"] != 0) {
     add_note(
@@ -81,7 +136,14 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note("The cluster file is not in effect: " + get_text("configuration_mismatch") +
              "; copy it to the controllers and run `pairstore rolling-restart`");
   }
+  if (pool.value("key_rotation_pending", false)) {
+    add_note(
+        "A key rotation is unfinished: run `pairstore key rotate`, and then rename the new key "
+        "file "
+        "on every controller");
+  }
   if (pool["full"].get<bool>() || pool["nearly_full"].get<bool>()) add_note(describe_space(pool));
+  std::ranges::for_each(describe_late_protection(pool), add_note);
   for (const Json& name : pool["yielding_volumes"]) {
     add_note(
         fmt::format("The limit of {} yields, because a host's commands would time out; raise it, "
@@ -101,30 +163,7 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note(fmt::format("{} more writers are fenced; `pairstore volume show` lists a volume's",
                          fence_count - fences.size()));
   }
-  if (const auto disks = pool.value("slow_disks", std::vector<std::string>()); !disks.empty()) {
-    add_note(fmt::format(
-        "Much slower than the other disks: {}; check the device and the network to the shelf",
-        fmt::join(disks, ", ")));
-  }
-  if (pool["unprotected_bytes"] != 0) {
-    add_note(format_rounded_size(pool["unprotected_bytes"]) +
-             " of data has no parity, and would be lost with one more disk");
-  }
-  if (pool["lacks_parity_reserve"].get<bool>()) {
-    add_note(
-        "Its disks are too small to keep parity if a shelf fails when the pool is full; run "
-        "`pairstore disk grow " +
-        get_text("name") + "`");
-  }
-  if (pool["degraded_bytes"] != 0) {
-    add_note(format_rounded_size(pool["degraded_bytes"]) +
-             " of data has reduced redundancy; see `pairstore disk list`");
-  }
-  for (const auto& [key, label] :
-       {std::pair("rebuild", "Rebuilding: "), {"scrub", "Scrubbing: "}}) {
-    if (pool[key].is_null()) continue;
-    add_note(label + format_usage(pool[key]["completed_bytes"], pool[key]["total_bytes"]));
-  }
+  append_disk_notes(pool, notes);
   if (pool["lost_bytes"] != 0) {
     add_note(format_rounded_size(pool["lost_bytes"]) + " in " + pool["lost_volume_count"].dump() +
              " volumes and snapshots cannot be read; see `pairstore loss list`");
@@ -224,7 +263,9 @@ Status check_authentication(const std::vector<PoolView>& views) {
   for (const PoolView& view : views) {
     for (const Result<proto::PoolStatus>& reply : view.replies) {
       if (reply) return {};
-      if (is_authentication_error(reply.error())) refusal = forward_error(reply);
+      if (is_authentication_error(reply.error()) || is_relay_error(reply.error())) {
+        refusal = forward_error(reply);
+      }
     }
   }
   return refusal;

@@ -2,6 +2,7 @@
 
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/listing_options.h"
 #include "cli/output.h"
 #include "config/units.h"
 #include "protocol/volume_rules.h"
@@ -18,10 +19,13 @@ struct VolumeArguments {
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bytes_per_second;
   std::optional<uint64_t> weight;
+  std::string new_name;
+  Json label_changes;
+  ListingArguments listing;
   bool is_shared = false;
   bool is_reserved = false;
   bool ends_reservation = false;
-  bool is_forced = false;
+  bool lists_deleted = false;
   bool is_json = false;
 
   [[nodiscard]] std::string get_path(std::string_view suffix = "") const {
@@ -71,6 +75,19 @@ void print_volume_details(const Json& volume) {
   print_volume_table(Json::array({volume}));
   // A manager of release 0.1.0 reports none of these members.
   Table table{{"UUID", volume.value("uuid", "-")}};
+  if (volume.contains("labels")) table.push_back({"LABELS", format_labels(volume)});
+  for (const Json& group : volume.value("host_groups", Json::array())) {
+    table.push_back({"HOST GROUP", group["name"]});
+  }
+  if (volume.contains("group")) table.push_back({"GROUP", volume["group"]});
+  if (volume.contains("replication")) {
+    const Json& replication = volume["replication"];
+    table.push_back({"REPLICATION", fmt::format("{} ({})", replication["name"].get<std::string>(),
+                                                replication["role"].get<std::string>())});
+  }
+  for (const Json& name : volume.value("schedules", Json::array())) {
+    table.push_back({"SCHEDULE", name});
+  }
   for (const Json& name : volume.value("writers", Json::array())) table.push_back({"WRITER", name});
   for (const Json& name : volume.value("fences", Json::array())) table.push_back({"FENCED", name});
   const Json reservation = volume.value("persistent_reservation", Json::object());
@@ -129,17 +146,25 @@ Status reserve_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   return print_volume(api.send_request("PUT", arguments.get_path("/reserved"), body), arguments);
 }
 
-Status delete_volume(const ApiCaller& api, const VolumeArguments& arguments) {
-  const Result<Json> response =
-      api.send_request("DELETE", arguments.get_path(), {{"force", arguments.is_forced}});
-  if (!response) return forward_error(response);
-  const std::vector<std::string> snapshot_names = response->at("remaining_snapshots");
-  if (!snapshot_names.empty()) {
-    print_notice(fmt::format(
-        "these snapshots remain and keep their data until `pairstore snapshot delete`: {}",
-        fmt::join(snapshot_names, ", ")));
+Status label_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  return check_response(api.send_request("PATCH", arguments.get_path("/labels"),
+                                         {{"labels", arguments.label_changes}}));
+}
+
+Status rename_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  const Json body{{"name", arguments.new_name}};
+  return print_volume(api.send_request("POST", arguments.get_path("/rename"), body), arguments);
+}
+
+void print_deleted_volumes(const Json& listing) {
+  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOSTS", "DELETED", "RETAINED UNTIL", "UUID"}};
+  for (const Json& volume : listing.at("volumes")) {
+    table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
+                     format_rounded_size(volume["used_bytes"]), volume["pool"],
+                     format_hosts(volume), volume["deleted"], volume["retained_until"],
+                     volume["uuid"]});
   }
-  return {};
+  print_table(table);
 }
 
 void print_volume_listing(const Json& listing) {
@@ -148,11 +173,19 @@ void print_volume_listing(const Json& listing) {
     print_notice(fmt::format("'{}' is in {}, which does not answer", volume.value("name", ""),
                              volume.value("pool", "")));
   }
+  print_next_page_notice(listing);
 }
 
 Status list_volumes(const ApiCaller& api, const VolumeArguments& arguments) {
-  return print_response(api.send_request("GET", "/v1/volumes"), arguments.is_json,
-                        print_volume_listing);
+  if (arguments.lists_deleted) {
+    if (!arguments.listing.parameters.empty() || arguments.listing.limit != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "--deleted takes no filter or limit");
+    }
+    return print_response(api.send_request("GET", "/v1/deleted-volumes"), arguments.is_json,
+                          print_deleted_volumes);
+  }
+  return print_response(arguments.listing.fetch_listing(api, "/v1/volumes", "volumes"),
+                        arguments.is_json, print_volume_listing);
 }
 
 void add_limit_options(Command& command, VolumeArguments& arguments) {
@@ -189,17 +222,25 @@ void add_volume_commands(Command& root) {
   Command create = add_command("create", "Create a volume", create_volume);
   Command clone =
       add_command("clone", "Create a volume from a snapshot, without copying", clone_volume);
-  const Command list = add_command("list", "List all volumes", list_volumes);
+  Command list = add_command("list", "List all volumes", list_volumes);
   const Command show = add_command("show", "Show one volume", show_volume);
   const Command resize = add_command("resize", "Grow a volume", resize_volume);
   Command limit = add_command("limit", "Change the given limits of a volume", limit_volume);
   Command reserve =
       add_command("reserve", "Guarantee space for the whole size of a volume", reserve_volume);
-  Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
+  Command label = add_command("label", "Set or remove labels of a volume", label_volume);
+  Command rename = add_command("rename", "Rename a volume and its snapshots", rename_volume);
+  add_deletion_commands(volume);
 
-  for (Command command : {create, clone, show, resize, limit, reserve, remove}) {
+  for (Command command : {create, clone, show, resize, limit, reserve, label, rename}) {
     command.add_option("NAME", arguments->name, "Volume name").set_required();
   }
+  add_label_operands(label, arguments->label_changes);
+  rename.add_option("NEW_NAME", arguments->new_name, "Its new name").set_required();
+  rename.add_json_flag(arguments->is_json);
+  arguments->listing.add_options(list);
+  arguments->listing.add_filter(list, "pool", "NAME", "Only those of this pool or pair");
+  arguments->listing.add_filter(list, "host", "NAME", "Only those that are mapped to this host");
   for (Command command : {create, resize}) {
     command.add_size_option("--size", arguments->size_bytes, "Size, such as 256M").set_required();
   }
@@ -212,8 +253,7 @@ void add_volume_commands(Command& root) {
   create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
   create.add_flag("--reserve", arguments->is_reserved, "Guarantee space for its whole size");
   reserve.add_flag("--off", arguments->ends_reservation, "End the guarantee");
-  remove.add_flag("--force", arguments->is_forced,
-                  "Delete it even if a host is writing it, or has reserved it");
+  list.add_flag("--deleted", arguments->lists_deleted, "List those that can be undeleted instead");
   add_mapping_commands(volume);
   clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")
       .set_required();

@@ -22,10 +22,19 @@ constexpr uint64_t kDefaultJournalBudget = 8 * kGiB;
 
 constexpr const char* kLoopbackHost = "127.0.0.1";
 
+ShelfConfig create_shelf(const std::filesystem::path& directory, const PairConfig& pair,
+                         size_t shelf_index, const Address& address) {
+  const std::string name = fmt::format("{}-shelf{}", pair.name, shelf_index);
+  return {.name = name, .address = address, .directory = directory / name};
+}
+
 PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
                        const GeneratorOptions& options) {
   PairConfig pair{.name = fmt::format("pair{}", pair_index),
                   .journal_size_bytes = options.journal_size_bytes.value_or(kDefaultJournalSize)};
+  pair.shelves.resize(options.pair_machines.empty()
+                          ? options.shelf_count.value_or(kQuorumShelfCount)
+                          : options.pair_machines[pair_index].size() - kControllerCount);
   const auto get_address = [&](size_t node_index) {
     return Address{options.pair_machines.empty() ? kLoopbackHost
                                                  : options.pair_machines[pair_index][node_index]};
@@ -47,16 +56,14 @@ PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index
       PoolConfig pool{.name = fmt::format("{}-pool{}", name, number),
                       .home_owner_index = index,
                       .capacity_bytes = options.pool_size_bytes.value_or(kDefaultPoolSize)};
-      pool.data_disk_size_bytes =
-          get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+      pool.data_disk_size_bytes = get_default_data_disk_size(
+          pool.capacity_bytes, pool.data_disks_per_shelf, pair.shelves.size());
       pair.pools.push_back(pool);
     }
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    const std::string name = fmt::format("{}-shelf{}", pair.name, index);
-    pair.shelves[index] = {.name = name,
-                           .address = get_address(kControllerCount + index),
-                           .directory = directory / name};
+  for (size_t index = 0; index < pair.shelves.size(); ++index) {
+    pair.shelves[index] =
+        create_shelf(directory, pair, index, get_address(kControllerCount + index));
   }
   return pair;
 }
@@ -122,11 +129,40 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
       next_port - 1);
 }
 
+// Returns the port after the highest one of a cluster on loopback.
+uint64_t get_next_free_port(const ClusterConfig& config) {
+  uint64_t next_port = 0;
+  const auto add_ports = [&](const std::optional<Address>& address, size_t port_count) {
+    if (address) next_port = std::max<uint64_t>(next_port, address->port + port_count);
+  };
+  for (const PairConfig& pair : config.pairs) {
+    for (const ControllerConfig& controller : pair.controllers) {
+      for (const Address& address : {controller.address, controller.link_address,
+                                     controller.nvme_address, controller.iscsi_address}) {
+        add_ports(address, pair.pools.size());
+      }
+      add_ports(controller.metrics_address, 1);
+      add_ports(controller.watchdog_metrics_address, 1);
+    }
+    for (const ShelfConfig& shelf : pair.shelves) {
+      add_ports(shelf.address, pair.pools.size());
+      add_ports(shelf.metrics_address, 1);
+    }
+  }
+  for (const ManagerConfig& manager : config.managers) {
+    add_ports(manager.address, 1);
+    add_ports(manager.metrics_address, 1);
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) add_ports(member.address, 2);
+  return next_port;
+}
+
 Status check_geometry(const ClusterConfig& config, const GeneratorOptions& options) {
   const PairConfig& pair = config.pairs.front();
   using Dimension = std::tuple<std::string_view, std::optional<uint64_t>, uint64_t>;
   for (const auto& [option, requested, current] :
        {Dimension("--pairs", options.pair_count, config.pairs.size()),
+        Dimension("--shelves", options.shelf_count, pair.shelves.size()),
         Dimension("--pools-per-controller", options.pools_per_controller,
                   pair.pools.size() / kControllerCount),
         Dimension("--pool-size", options.pool_size_bytes, pair.pools.front().capacity_bytes),
@@ -175,7 +211,8 @@ Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& direc
 
 Result<ClusterConfig> append_pair(const std::filesystem::path& directory, ClusterConfig config) {
   const PairConfig& model = config.pairs.front();
-  const GeneratorOptions options{.pools_per_controller = model.pools.size() / kControllerCount,
+  const GeneratorOptions options{.shelf_count = model.shelves.size(),
+                                 .pools_per_controller = model.pools.size() / kControllerCount,
                                  .pool_size_bytes = model.pools.front().capacity_bytes,
                                  .journal_size_bytes = model.journal_size_bytes,
                                  .base_port = model.controllers.front().address.port};
@@ -185,6 +222,27 @@ Result<ClusterConfig> append_pair(const std::filesystem::path& directory, Cluste
   config.pairs.push_back(extended.pairs.back());
   if (status) status = validate_cluster_config(config);
   if (!status) return forward_error(status);
+  return config;
+}
+
+Result<ClusterConfig> append_shelf(const std::filesystem::path& directory, ClusterConfig config,
+                                   size_t pair_index) {
+  PairConfig& pair = config.pairs[pair_index];
+  if (pair.shelves.size() == kMaxShelfCount) {
+    return make_error(ErrorCode::kLimitExceeded, "{} already has the maximum of {} shelves",
+                      pair.name, kMaxShelfCount);
+  }
+  const uint64_t metrics_port = get_next_free_port(config);
+  if (metrics_port + pair.pools.size() > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the shelf needs ports from {}, which exceeds 65535; use a lower --base-port",
+                      metrics_port);
+  }
+  ShelfConfig shelf = create_shelf(directory, pair, pair.shelves.size(),
+                                   {kLoopbackHost, static_cast<uint16_t>(metrics_port + 1)});
+  shelf.metrics_address = Address{kLoopbackHost, static_cast<uint16_t>(metrics_port)};
+  pair.shelves.push_back(std::move(shelf));
+  if (const Status status = validate_cluster_config(config); !status) return forward_error(status);
   return config;
 }
 

@@ -14,11 +14,12 @@ inline constexpr uint64_t kDefaultPoolSize = 4 * kGiB;
 inline constexpr uint64_t kDefaultJournalSize = 512 * kMiB;
 
 // The host names of a pair's controllers, and then of its shelves.
-using PairMachines = std::array<std::string, kControllerCount + kShelfCount>;
+using PairMachines = std::vector<std::string>;
 
 // An absent value means the default for a new cluster, and the current value for an existing one.
 struct GeneratorOptions {
   std::optional<uint64_t> pair_count;
+  std::optional<uint64_t> shelf_count;  // Of each pair, without pair_machines.
   std::optional<uint64_t> pools_per_controller;
   std::optional<uint64_t> pool_size_bytes;
   std::optional<uint64_t> journal_size_bytes;
@@ -39,6 +40,10 @@ Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& direc
 
 // Appends a pair on loopback with the sizes of the first.
 Result<ClusterConfig> append_pair(const std::filesystem::path& directory, ClusterConfig config);
+
+// Appends a data shelf on loopback to the pair, with ports above all others.
+Result<ClusterConfig> append_shelf(const std::filesystem::path& directory, ClusterConfig config,
+                                   size_t pair_index);
 
 // Applies base_port and assignments. Refuses any other option that differs from config.
 Result<ClusterConfig> update_cluster_config(ClusterConfig config, const GeneratorOptions& options);

@@ -60,12 +60,20 @@ Status check_reachability(const ClusterConfig& config) {
 Status check_failure_domains(const ClusterConfig& config) {
   std::set<std::string> problems;
   for (const PairConfig& pair : config.pairs) {
-    NodeGroup nodes(problems);
-    for (const ControllerConfig& controller : pair.controllers) {
-      nodes.add_address(controller.name, controller.address);
-      nodes.add_address(controller.name, controller.link_address);
+    // A machine can have one vote and one shelf's columns.
+    NodeGroup voters(problems);
+    NodeGroup data_holders(problems);
+    for (NodeGroup* nodes : {&voters, &data_holders}) {
+      for (const ControllerConfig& controller : pair.controllers) {
+        nodes->add_address(controller.name, controller.address);
+        nodes->add_address(controller.name, controller.link_address);
+      }
     }
-    for (const ShelfConfig& shelf : pair.shelves) nodes.add_address(shelf.name, shelf.address);
+    for (size_t index = 0; index < pair.shelves.size(); ++index) {
+      const ShelfConfig& shelf = pair.shelves[index];
+      if (index < kQuorumShelfCount) voters.add_address(shelf.name, shelf.address);
+      if (shelf.has_data_disks) data_holders.add_address(shelf.name, shelf.address);
+    }
   }
   NodeGroup members(problems);
   for (const EtcdMemberConfig& member : config.etcd_members)

@@ -11,6 +11,8 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "manager/admin/pool_creation.h"
+#include "manager/admin/rolling_restart.h"
+#include "manager/admin/shelf_operations.h"
 #include "protocol/api/api_client.h"
 #include "runtime/linux/uring_runtime.h"
 #include "runtime/process/node_directory.h"
@@ -44,6 +46,15 @@ Status bring_pools_online(UringRuntime& runtime, const ClusterConfig& config, bo
   if (poll_until(are_pools_ready, timeout, kStatusPollInterval)) return {};
   return make_error(ErrorCode::kTimeout, "the nodes are running, but after {}:{}",
                     format_duration(timeout), problems);
+}
+
+// True if the cluster file's last shelf is a data shelf that some pool does not use.
+bool has_unused_last_shelf(const std::vector<PoolView>& views) {
+  return std::ranges::any_of(views, [](const PoolView& view) {
+    const auto& states = view.get_best_reply().shelves();
+    return std::cmp_less(states.size(), view.pool.get_shelf_count()) ||
+           *states.rbegin() == proto::PoolStatus::SHELF_STATE_UNUSED;
+  });
 }
 
 }  // namespace
@@ -87,6 +98,37 @@ Result<std::string> LocalCluster::add_pair(Duration timeout) const {
   const auto added =
       send_api_request(*config, {.method = "PUT", .path = make_resource_path("pairs", name)});
   if (!added) return forward_error(added);
+  return name;
+}
+
+Result<std::string> LocalCluster::add_shelf(const std::string& pair_name, Duration timeout) const {
+  const auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+  const Result<FileDescriptor> lock = lock_directory(directory_, timeout);
+  Result<ClusterConfig> config = lock ? load_cluster_config(cluster_file_) : forward_error(lock);
+  if (!config) return forward_error(config);
+  const Result<std::vector<PoolLocator>> pools = find_pair_pools(*config, pair_name);
+  if (!pools) return forward_error(pools);
+  std::vector<PoolView> views;
+  for (const PoolLocator& pool : *pools) {
+    views.push_back((*runtime)->run_task(fetch_pool_view(**runtime, pool, kDefaultStatusTimeout)));
+    if (const std::string problem = views.back().get_redundancy_problem(); !problem.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} {}; repair that before you add a shelf",
+                        pool.get_pool().name, problem);
+    }
+  }
+  if (!has_unused_last_shelf(views)) {
+    Result<ClusterConfig> extended = append_shelf(directory_, *config, pools->front().pair_index);
+    if (!extended) return forward_error(extended);
+    *config = std::move(*extended);  // pools still refers to it.
+  }
+  const std::string& name = pools->front().get_pair().shelves.back().name;
+  Status status = write_cluster_file(*config, cluster_file_);
+  if (status) status = start_nodes({name});
+  if (status) status = (*runtime)->run_task(restart_pairs(**runtime, {*pools}, {}));
+  const ShelfLocator shelf{*pools, pools->front().get_shelf_count() - 1};
+  if (status) status = (*runtime)->run_task(pairstore::add_shelf(**runtime, shelf));
+  if (!status) return forward_error(status);
   return name;
 }
 

@@ -18,6 +18,9 @@ class LocalCluster {
   [[nodiscard]] Status stop_cluster() const;
   // Starts one more pair, adds it to the service and returns its name.
   [[nodiscard]] Result<std::string> add_pair(Duration timeout) const;
+  // Starts one more shelf, restarts the pair's controllers one at a time, adds the shelf to their
+  // pools and returns its name. It completes an interrupted addition instead, if there is one.
+  [[nodiscard]] Result<std::string> add_shelf(const std::string& pair_name, Duration timeout) const;
 
   [[nodiscard]] Status start_nodes(const std::vector<std::string>& node_names) const;
   [[nodiscard]] Status signal_nodes(const std::vector<std::string>& node_names,

@@ -12,6 +12,7 @@
 #include "config/tls_config.h"
 #include "daemon/daemon_options.h"
 #include "journal/journal_region.h"
+#include "pool/encryption/pool_key.h"
 #include "runtime/condition.h"
 #include "runtime/linux/socket_listener.h"
 #include "runtime/tls/certificates.h"
@@ -70,14 +71,16 @@ Status check_controller_startup(const ClusterConfig& cluster, size_t pair_index,
 }
 
 Task<Status> ProcessRestart::request_restart(Clock& clock, const ClusterConfig& cluster,
-                                             std::string master_key) {
+                                             std::string wrapped_pool_key) {
   Result<ProcessCommand> command = make_command();
   if (!command) co_return forward_error(command);
   const Task<Status> check = run_startup_check(clock, std::move(*command));
   if (Status status = co_await check; !status) co_return status;
   // A later release's cluster file can have keys that this one refuses.
   const ClusterConfig next_cluster = load_cluster_config(cluster.path).value_or(cluster);
-  if (!master_key.empty() && load_master_key(next_cluster).value_or("") != master_key) {
+  MasterKeys keys{.newest = load_master_key(next_cluster).value_or("")};
+  if (const auto loaded = load_master_keys(next_cluster)) keys.add_keys(*loaded);
+  if (!wrapped_pool_key.empty() && !keys.unwrap_key(wrapped_pool_key)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} differs from the key that the controller runs with; restore it",
                          next_cluster.key_file);

@@ -16,10 +16,11 @@ Status check_controller_startup(const ClusterConfig& cluster, size_t pair_index,
 
 class ProcessRestart {
  public:
-  // Stops the process if the program at its path has passed the startup check, and the key file of
-  // cluster still holds master_key, unless that is empty. Each loop flushes its output before it
+  // Stops the process if the program at its path has passed the startup check, and the key files of
+  // cluster unwrap wrapped_pool_key, unless that is empty. Each loop flushes its output before it
   // stops.
-  Task<Status> request_restart(Clock& clock, const ClusterConfig& cluster, std::string master_key);
+  Task<Status> request_restart(Clock& clock, const ClusterConfig& cluster,
+                               std::string wrapped_pool_key);
   // Call after the stop. Returns only if no restart was requested, or if it fails.
   [[nodiscard]] Status execute_if_requested() const;
 

@@ -9,7 +9,7 @@ struct CuttableNetwork::RetainedStream final : StreamHandler {
   std::unique_ptr<Stream> stream;
 };
 
-class CuttableNetwork::CuttableStream final : public Stream, private StreamHandler {
+class CuttableNetwork::CuttableStream final : public StreamDecorator, private StreamHandler {
  public:
   // inner is null if the connection attempt was dropped.
   CuttableStream(CuttableNetwork& network, std::unique_ptr<Stream> inner)
@@ -31,6 +31,11 @@ class CuttableNetwork::CuttableStream final : public Stream, private StreamHandl
     close_timer_ = network_.runtime_.create_timer(
         [this] { report_close({ErrorCode::kUnavailable, "the pair link was cut"}); });
     close_timer_->start(Duration::zero());
+  }
+
+  // A later cut then applies only at the other end, which suffices for both directions.
+  std::unique_ptr<Stream>* find_inner_stream() override {
+    return has_dropped_ || network_.is_cut_ ? nullptr : &inner_;
   }
 
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }

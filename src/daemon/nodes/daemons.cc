@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 #include "config/config_file.h"
 #include "config/thread_plan.h"
@@ -17,10 +18,13 @@
 #include "daemon/nodes/process_monitor.h"
 #include "daemon/nodes/status_page.h"
 #include "daemon/portal/portal_takeover.h"
+#include "ha/detection/speed_monitor.h"
 #include "runtime/linux/core_count.h"
 #include "runtime/linux/socket.h"
+#include "runtime/linux/spinning_cpu_probe.h"
 #include "runtime/tls/server_certificate.h"
 #include "shelf/server/shelf_server.h"
+#include "telemetry/audit/audit_reader.h"
 #include "telemetry/events/event_file.h"
 #include "telemetry/metrics/node_metrics.h"
 
@@ -125,6 +129,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
   if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
 
   cluster = resolve_target_addresses(std::move(cluster), *node);
+  std::shared_ptr<SharedThreads> threads;
   std::vector<ControllerLoop> loops(node->pool_count);
   const absl::Cleanup shut_down_after_startup_error = [&loops] {
     for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();
@@ -139,27 +144,46 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
   uint64_t incarnation = 0;
   const auto targets = std::make_shared<TargetDirectory>();
   const auto running_probe_count = std::make_shared<std::atomic<size_t>>();
-  Status started = process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) {
-    while (incarnation == 0) incarnation = runtime.generate_random();
-    return loops[index].start(
-        runtime,
-        {.pool = {&cluster, node->pair_index, index},
-         .controller_index = node->node_index,
-         .incarnation = incarnation,
-         .master_key = *master_key,
-         .core_count = count_available_cores(),
-         .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
-         .get_unix_time = get_unix_time,
-         .get_certificate_expiry_time = [&certificate] { return certificate.get_expiry_time(); },
-         .events = loops[index].events,
-         .request_restart =
-             [&](bool is_pool_encrypted) {
-               return restart.request_restart(runtime, cluster,
-                                              is_pool_encrypted ? *master_key : "");
-             },
-         .targets = targets,
-         .running_probe_count = running_probe_count});
-  });
+  const auto speed = std::make_shared<SharedSpeedState>(std::make_unique<SpinningCpuProbe>());
+  Status started =
+      process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) -> Status {
+        while (incarnation == 0) incarnation = runtime.generate_random();
+        const PoolLocator pool{&cluster, node->pair_index, index};
+        const uint32_t core_count = count_available_cores();
+        if (!threads) {
+          auto new_threads =
+              SharedThreads::start(runtime, plan_threads(pool, core_count).reader_count);
+          if (!new_threads) return forward_error(new_threads);
+          threads = std::move(*new_threads);
+        }
+        return loops[index].start(
+            runtime, {.pool = pool,
+                      .controller_index = node->node_index,
+                      .incarnation = incarnation,
+                      .master_key = *master_key,
+                      .load_master_keys = std::bind_front(load_master_keys, std::cref(cluster)),
+                      .has_new_key_file =
+                          [path = get_new_key_path(cluster)] {
+                            std::error_code error;
+                            return std::filesystem::exists(path, error);
+                          },
+                      .read_audit_log = std::bind_front(read_audit_log_on_thread, std::ref(runtime),
+                                                        node->directory),
+                      .core_count = core_count,
+                      .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
+                      .get_unix_time = get_unix_time,
+                      .get_certificate_expiry_time =
+                          [&certificate] { return certificate.get_expiry_time(); },
+                      .events = loops[index].events,
+                      .request_restart =
+                          [&](const std::string& wrapped_pool_key) {
+                            return restart.request_restart(runtime, cluster, wrapped_pool_key);
+                          },
+                      .threads = threads,
+                      .targets = targets,
+                      .running_probe_count = running_probe_count,
+                      .speed = speed});
+      });
   if (!started) return started;
 
   auto page = StatusPage::publish(node->directory, incarnation, loops.size());
@@ -204,10 +228,14 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
 
   std::vector<std::unique_ptr<ShelfServer>> servers(node->pool_count);
   const auto history = std::make_shared<CompletionHistory>();
+  const DataThreadOptions thread_options{
+      .core_count = count_available_cores(), .get_busy_time = [](Runtime& runtime) {
+        return dynamic_cast<UringRuntime&>(runtime).get_busy_time();
+      }};
   Status started =
       process.start_services(servers.size(), [&](Runtime& runtime, size_t index) -> Status {
         const PoolLocator pool{&cluster, node->pair_index, index};
-        auto server = start_shelf_server(runtime, pool, node->node_index, history);
+        auto server = start_shelf_server(runtime, pool, node->node_index, history, thread_options);
         if (!server) return forward_error(server);
         servers[index] = std::move(*server);
         return {};

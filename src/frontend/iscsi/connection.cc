@@ -1,5 +1,7 @@
 #include "frontend/iscsi/connection.h"
 
+#include "frontend/scsi/scsi_protocol.h"
+
 namespace pairstore::iscsi {
 namespace {
 
@@ -9,17 +11,26 @@ constexpr uint32_t kTextTransferTag = 1;
 
 }  // namespace
 
-Connection::Connection(const Portal& portal, std::unique_ptr<Stream> stream, Callbacks callbacks)
-    : portal_(portal),
-      stream_(std::move(stream)),
-      callbacks_(std::move(callbacks)),
-      account_(portal.port.get_memory_budget(),
-               {.peer_host = stream_->get_peer_host(),
-                .get_output_bytes = [this] { return stream_->get_queued_bytes(); },
-                .on_grant = [this] { update_reading(); },
-                .on_eviction = [this](const Error& error) { close(error.message); }}),
-      login_(std::make_unique<Login>(portal, callbacks_.admit_session)) {
-  stream_->set_handler(*this);
+Connection::Connection(const Portal& portal, TransportGroups<PduTransport>& groups,
+                       uint64_t connection_id, std::unique_ptr<Stream> stream, Callbacks callbacks)
+    : TransportHandle(portal.runtime, groups, connection_id, std::move(stream),
+                      portal.port.get_memory_budget(), std::move(callbacks.on_close)),
+      portal_(portal),
+      before_request_(std::move(callbacks.before_request)),
+      login_(std::make_unique<Login>(portal, callbacks.admit_session)) {
+  connect_local_transport();
+}
+
+void Connection::set_volumes(SharedMappedVolumes volumes) {
+  run_on_transport([volumes = std::move(volumes)](PduTransport& transport, Group& /*group*/) {
+    transport.set_volumes(*volumes);
+  });
+}
+
+void Connection::cancel_burst(uint32_t transfer_tag) {
+  run_on_transport([transfer_tag](PduTransport& transport, Group& /*group*/) {
+    transport.cancel_burst(transfer_tag);
+  });
 }
 
 void Connection::send_status(Header header, ByteSpan data) {
@@ -28,13 +39,14 @@ void Connection::send_status(Header header, ByteSpan data) {
 }
 
 void Connection::send_pdu(Header header, ByteSpan data) {
-  if (is_closed_) return;
-  const uint32_t depth = account_.has_full_allowance() ? kQueueDepth : kReducedQueueDepth;
+  if (is_closed()) return;
+  const uint32_t depth = get_account().has_full_allowance() ? kQueueDepth : kReducedQueueDepth;
   const uint32_t max_number = expected_command_number_ + depth - outstanding_count_ - 1;
   if (is_before(max_command_number_, max_number)) max_command_number_ = max_number;
   header.expected_number = expected_command_number_;
   header.max_command_number = max_command_number_;
-  iscsi::send_pdu(*stream_, header, data, parameters_.digests);
+  get_account().record_progress(data.size());
+  send_output(header, data);
 }
 
 void Connection::send_ping(uint32_t transfer_tag) {
@@ -53,62 +65,48 @@ void Connection::send_rejection(const Header& rejected_header, RejectReason reas
               view_struct_bytes(rejected_header));
 }
 
-void Connection::close(std::string_view reason) {
-  if (!std::exchange(is_closed_, true)) callbacks_.on_close(reason);
-}
-
 void Connection::add_tick(Duration interval) {
+  const uint64_t activity_count = get_transport_state().activity_count;
+  if (std::exchange(activity_count_, activity_count) != activity_count)
+    inactivity_.record_activity();
   // While it waits for the memory of others, the host has no way to be heard.
-  if (!account_.is_waiting() || stream_->get_queued_bytes() > 0) inactivity_.add_tick(interval);
+  const MemoryAccount::TransportUsage usage = get_transport_usage();
+  if (!usage.is_waiting || usage.output_bytes > 0) inactivity_.add_tick(interval);
 }
 
-size_t Connection::handle_data(ByteSpan data) {
+PduTransport::Callbacks Connection::make_callbacks(Group& group, PduTransport& transport) {
+  return {.on_pdu = [&group, &transport, id = get_connection_id()](const Pdu& pdu,
+                                                                   uint64_t reserved_bytes) {
+    IncomingPdu incoming{.connection_id = id,
+                         .header = pdu.header,
+                         .data = pdu.data,
+                         .is_data_corrupt = pdu.is_data_corrupt,
+                         .reserved_bytes = reserved_bytes};
+    if (group.has_thread()) {
+      ThreadContext& context = group.get_context();
+      incoming.data = transport.prepare_data(pdu, context.preparer);
+      incoming.charged_bytes = std::max(reserved_bytes, kRequestOverheadBytes + pdu.data.size());
+      if (pdu.header.get_opcode() != Opcode::kNopOut) context.runtime.request_polling();
+    }
+    group.push_input(transport, std::move(incoming));
+  }};
+}
+
+void Connection::handle_input(IncomingPdu&& incoming) {
+  if (is_closed()) return;
   inactivity_.record_activity();
-  ByteSpan rest = data;
-  while (!is_closed_ && !is_paused_ && receive_pdu(rest)) {
-    account_.update_output();
-    account_.release_reservation();
-    if (task_handler_ == nullptr) update_reading();
-  }
-  return data.size() - rest.size();
-}
-
-void Connection::handle_drain() {
-  if (is_paused_) inactivity_.record_activity();
-  account_.update_output();
-  update_reading();
-}
-
-bool Connection::receive_pdu(ByteSpan& input) {
-  const auto peeked =
-      peek_header(input, parameters_.digests,
-                  task_handler_ == nullptr ? kDefaultSegmentSize : kMaxTransferSize);
-  if (!peeked) close(peeked.error().message);
-  const std::optional<Header> header = peeked.value_or(std::nullopt);
-  if (!header) return false;
-  if (task_handler_ != nullptr && !account_.try_reserve(task_handler_->get_pdu_bytes(*header))) {
-    update_reading();
-    return false;
-  }
-  const std::optional<Pdu> pdu = consume_pdu(input, *header, parameters_.digests);
-  if (!pdu) return false;
-  if (pdu->is_data_corrupt) {
-    // At error recovery level 0, the initiator retries its commands in a new session.
-    send_rejection(*header, RejectReason::kDataDigestError);
-    close("a PDU has a wrong data digest");
-  } else if (login_) {
-    handle_login_request(*pdu);
-  } else if (!is_logging_out_) {
-    handle_request(*pdu);
-  }
-  return true;
-}
-
-void Connection::update_reading() {
-  const bool is_paused =
-      account_.is_waiting() ||
-      (task_handler_ == nullptr && stream_->get_queued_bytes() > kDefaultSegmentSize);
-  if (std::exchange(is_paused_, is_paused) != is_paused) stream_->set_reading_paused(is_paused);
+  get_account().record_progress(incoming.reserved_bytes);
+  replace_charge(incoming.charged_bytes, [&] {
+    if (incoming.is_data_corrupt) {
+      // At error recovery level 0, the initiator retries its commands in a new session.
+      send_rejection(incoming.header, RejectReason::kDataDigestError);
+      close("a PDU has a wrong data digest");
+    } else if (login_) {
+      handle_login_request({.header = incoming.header, .data = incoming.data.get_bytes()});
+    } else if (!is_logging_out_) {
+      handle_request(incoming);
+    }
+  });
 }
 
 void Connection::handle_login_request(const Pdu& pdu) {
@@ -123,11 +121,14 @@ void Connection::handle_login_request(const Pdu& pdu) {
   if (!response.is_complete) return;
   parameters_ = login_->get_parameters();
   login_.reset();
+  get_local_transport().finish_login(parameters_.digests, task_handler_ != nullptr);
+  if (task_handler_ != nullptr) allow_moves();
 }
 
-void Connection::handle_request(const Pdu& pdu) {
-  callbacks_.before_request();
-  if (is_closed_) return;
+void Connection::handle_request(IncomingPdu& incoming) {
+  before_request_();
+  if (is_closed()) return;
+  const Pdu pdu{.header = incoming.header, .data = incoming.data.get_bytes()};
   const Header& header = pdu.header;
   const Opcode opcode = header.get_opcode();
   const bool is_task = opcode == Opcode::kScsiCommand || opcode == Opcode::kTaskRequest;
@@ -149,8 +150,14 @@ void Connection::handle_request(const Pdu& pdu) {
     task_handler_->handle_data_out(pdu);
   } else {
     if (!header.is_immediate()) ++outstanding_count_;
-    opcode == Opcode::kScsiCommand ? task_handler_->handle_command(pdu)
-                                   : task_handler_->handle_task_request(header);
+    if (opcode == Opcode::kTaskRequest) {
+      task_handler_->handle_task_request(header);
+      return;
+    }
+    if (header.has_flag(kReadFlag | kWriteFlag)) {
+      record_request(std::min<uint32_t>(header.transfer_tag, scsi::kMaxCommandDataSize));
+    }
+    task_handler_->handle_command(header, std::move(incoming.data));
   }
 }
 

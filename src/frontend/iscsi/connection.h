@@ -1,6 +1,8 @@
 #pragma once
 
 #include "frontend/iscsi/login.h"
+#include "frontend/iscsi/pdu_transport.h"
+#include "frontend/transport_handle.h"
 #include "runtime/periodic_timer.h"
 
 namespace pairstore::iscsi {
@@ -11,10 +13,8 @@ class TaskHandler {
  public:
   virtual ~TaskHandler() = default;
 
-  // Returns the memory to reserve before the PDU's data is received.
-  [[nodiscard]] virtual uint64_t get_pdu_bytes(const Header& header) const = 0;
   // Unless it is immediate, each of these two must be followed by Connection::release_command().
-  virtual void handle_command(const Pdu& pdu) = 0;
+  virtual void handle_command(const Header& header, RequestPayload data) = 0;
   virtual void handle_task_request(const Header& header) = 0;
   virtual void handle_data_out(const Pdu& pdu) = 0;
   virtual void handle_ping_reply(uint32_t transfer_tag) = 0;
@@ -25,9 +25,8 @@ class TaskHandler {
 };
 
 // The one TCP connection of a session: its login, its sequence numbers, and the requests that
-// concern no task. A normal session does not read a PDU until the memory budget has room for it and
-// its response. Any other connection reads only while it has little unsent output.
-class Connection final : private StreamHandler {
+// concern no task. The PduTransport of a normal session moves to the front-end threads.
+class Connection final : public TransportHandle<PduTransport> {
  public:
   // The commands that a session may have outstanding.
   static constexpr uint32_t kQueueDepth = 128;
@@ -42,11 +41,15 @@ class Connection final : private StreamHandler {
     Callback<std::string_view /*reason*/> on_close;
   };
 
-  Connection(const Portal& portal, std::unique_ptr<Stream> stream, Callbacks callbacks);
+  Connection(const Portal& portal, TransportGroups<PduTransport>& groups, uint64_t connection_id,
+             std::unique_ptr<Stream> stream, Callbacks callbacks);
 
   [[nodiscard]] const Portal& get_portal() const { return portal_; }
 
   void set_task_handler(TaskHandler& handler) { task_handler_ = &handler; }
+  // See PduTransport for both.
+  void set_volumes(SharedMappedVolumes volumes);
+  void cancel_burst(uint32_t transfer_tag);
 
   // These fill in the sequence numbers. Only the first takes a StatSN.
   void send_status(Header header, ByteSpan data = {});
@@ -57,28 +60,21 @@ class Connection final : private StreamHandler {
   void release_command() { --outstanding_count_; }
 
   // Stops all input and output. The socket closes when the Connection is destroyed.
-  void close(std::string_view reason);
+  void close(std::string_view reason) { close_and_report(reason); }
   void add_tick(Duration interval);
 
-  [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_been_silent(Duration timeout) const {
     return inactivity_.has_exceeded(timeout);
   }
   [[nodiscard]] uint32_t get_next_status_number() const { return status_number_; }
   [[nodiscard]] const SessionParameters& get_parameters() const { return parameters_; }
-  [[nodiscard]] std::string get_peer_host() const { return stream_->get_peer_host(); }
-  MemoryAccount& get_account() { return account_; }
 
  private:
-  size_t handle_data(ByteSpan data) override;
-  void handle_drain() override;
-  void handle_close(const Error& error) override { close(error.message); }
+  PduTransport::Callbacks make_callbacks(Group& group, PduTransport& transport) override;
+  void handle_input(IncomingPdu&& incoming) override;
 
-  // Returns false if the PDU at the front of input is incomplete, or must wait.
-  bool receive_pdu(ByteSpan& input);
-  void update_reading();
   void handle_login_request(const Pdu& pdu);
-  void handle_request(const Pdu& pdu);
+  void handle_request(IncomingPdu& incoming);
   // Returns false if the PDU's CmdSN is outside the window, so that it must be ignored.
   bool accept_command_number(const Header& header);
   void handle_nop(const Pdu& pdu);
@@ -87,9 +83,7 @@ class Connection final : private StreamHandler {
   void handle_logout_request(const Header& request);
 
   const Portal& portal_;
-  std::unique_ptr<Stream> stream_;
-  Callbacks callbacks_;
-  MemoryAccount account_;
+  Callback<> before_request_;
   std::unique_ptr<Login> login_;         // Null in the full feature phase.
   TaskHandler* task_handler_ = nullptr;  // Null in a discovery session.
   SessionParameters parameters_;
@@ -99,9 +93,8 @@ class Connection final : private StreamHandler {
   uint32_t outstanding_count_ = 0;
   std::string unsent_text_;  // Of the last text response.
   InactivityTimer inactivity_;
+  uint64_t activity_count_ = 0;  // The transport's, as of the last tick.
   bool is_logging_out_ = false;
-  bool is_paused_ = false;
-  bool is_closed_ = false;
 };
 
 }  // namespace pairstore::iscsi

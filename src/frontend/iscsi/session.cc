@@ -1,6 +1,6 @@
 #include "frontend/iscsi/session.h"
 
-#include "frontend/scsi/command_table.h"
+#include "frontend/iscsi/command_pdu.h"
 #include "protocol/endpoints.h"
 
 namespace pairstore::iscsi {
@@ -15,8 +15,7 @@ constexpr Duration kSilenceTimeout = std::chrono::minutes(2);
 // LUNs that were mapped in between.
 constexpr Duration kScanTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxImmediateRequestCount = 16;
-constexpr size_t kMaxPartnerRequestCount = 16;   // Each has its own connection.
-constexpr uint8_t kImmediateCommandFlag = 0x01;  // Of scsi::Command::transport_flags.
+constexpr size_t kMaxPartnerRequestCount = 16;  // Each has its own connection.
 
 enum class TaskFunction : uint8_t {
   kAbortTask = 1,
@@ -39,26 +38,6 @@ enum TaskResponse : uint8_t {
 
 TaskFunction get_task_function(const Header& header) {
   return static_cast<TaskFunction>(header.flags & ~kFinalFlag);
-}
-
-scsi::Command parse_command(const Header& header) {
-  constexpr uint8_t kAttributeMask = 0x07;
-  constexpr uint8_t kOrderedAttribute = 2;
-  scsi::Command command{
-      .tag = header.task_tag,
-      .lun_field = header.lun,
-      .expected_size = header.transfer_tag,
-      .is_ordered = (header.flags & kAttributeMask) == kOrderedAttribute,
-      .transport_flags = static_cast<uint8_t>((header.flags & (kReadFlag | kWriteFlag)) |
-                                              (header.is_immediate() ? kImmediateCommandFlag : 0))};
-  copy_into(command.cdb.bytes, view_struct_bytes(header).last(command.cdb.bytes.size()));
-  return command;
-}
-
-// The SCSI layer refuses a command with more data than it can use, so that is not requested.
-bool needs_transfer(const Header& header) {
-  return header.has_flag(kWriteFlag) && header.data_size < header.transfer_tag &&
-         header.transfer_tag <= scsi::kMaxCommandDataSize;
 }
 
 // Returns the sense data behind its length, as a data segment has it.
@@ -92,8 +71,9 @@ Session::~Session() {
 }
 
 void Session::set_volumes(const SharedMappedVolumes& volumes) {
-  if (std::exchange(volumes_, volumes) == volumes || !nexus_.set_volumes(*volumes)) return;
-  request_scan();
+  if (std::exchange(volumes_, volumes) == volumes) return;
+  connection_.set_volumes(volumes);
+  if (nexus_.set_volumes(*volumes)) request_scan();
 }
 
 // A unit attention reaches only a host that sends a command to one of its remaining LUNs.
@@ -123,33 +103,25 @@ bool Session::is_host_active() const {
   return !connection_.is_closed() && !connection_.has_been_silent(kActivityTimeout);
 }
 
-uint64_t Session::get_pdu_bytes(const Header& header) const {
-  if (header.get_opcode() == Opcode::kDataOut) return transfers_.get_pdu_bytes(header);
-  const uint64_t own_bytes = kRequestOverheadBytes + header.data_size;
-  if (header.get_opcode() != Opcode::kScsiCommand || needs_transfer(header)) return own_bytes;
-  return std::max(own_bytes, scsi::get_command_bytes(parse_command(header)));
-}
-
-void Session::handle_command(const Pdu& pdu) {
-  const Header& header = pdu.header;
+void Session::handle_command(const Header& header, RequestPayload data) {
   if (!admit_immediate_request(header)) return;
   const scsi::Command command = parse_command(header);
   if (nexus_.has_task(command.tag) || transfers_.has_command(command.tag)) {
     connection_.send_rejection(header, RejectReason::kTaskInProgress);
     connection_.close(fmt::format("task tag {} is in use", command.tag));
-  } else if (pdu.data.size() > (header.has_flag(kWriteFlag) ? command.expected_size : 0)) {
+  } else if (data.size() > (header.has_flag(kWriteFlag) ? command.expected_size : 0)) {
     connection_.send_rejection(header, RejectReason::kProtocolError);
-    connection_.close(fmt::format("a command has {} bytes of unexpected data", pdu.data.size()));
-  } else if (needs_transfer(header) && !pdu.data.empty() && !transfers_.can_hold_immediate_data()) {
+    connection_.close(fmt::format("a command has {} bytes of unexpected data", data.size()));
+  } else if (needs_transfer(header) && data.size() > 0 && !transfers_.can_hold_immediate_data()) {
     // It cannot wait in the socket, because the data of earlier commands may follow it there.
     send_response(command,
                   {.status = transfers_.is_empty() ? scsi::StatusCode::kBusy
                                                    : scsi::StatusCode::kTaskSetFull},
                   0);
   } else if (needs_transfer(header)) {
-    transfers_.add_command(command, pdu.data);
+    transfers_.add_command(command, data.get_bytes());
   } else {
-    nexus_.execute_command(command, pdu.data);
+    nexus_.execute_command(command, std::move(data));
   }
 }
 
@@ -344,7 +316,7 @@ void Session::send_data_in(const Header& status_header, ByteSpan data) {
 
 bool Session::can_submit() const { return !connection_.is_closed() && host_.can_submit(); }
 
-void Session::submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
+void Session::submit_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,
                              PoolSession::ReplyCallback on_reply) {
   if (!can_start(request)) {
     on_reply(make_error(ErrorCode::kNotOwner, "the host has no pool session"));
@@ -359,11 +331,12 @@ void Session::submit_request(uint32_t task_tag, const HostRequest& request, Byte
     write = host_.guard.require_confirmation(path_, request);
   }
   if (!write || host_.guard.can_start(*write)) {
-    start_request(task_tag, request, payload, std::move(on_reply));
+    start_request(task_tag, request, std::move(payload), std::move(on_reply));
     return;
   }
   get_account().add_transfer(get_request_bytes(request));
-  host_.guard.hold_write(*write, [this, task_tag, request, data = copy_bytes(payload),
+  payload.retain();
+  host_.guard.hold_write(*write, [this, task_tag, request, data = std::move(payload),
                                   on_reply = std::move(on_reply)](Status status) mutable {
     if (status && !can_start(request))
       status = make_error(ErrorCode::kNotOwner, "the session has ended");
@@ -403,7 +376,7 @@ void Session::start_request(uint32_t task_tag, const HostRequest& request, Reque
   auto command = parse_message<proto::PersistentReservationCommand>(payload.get_bytes()).value();
   command.set_credential_id(host_.principal.credential_id);
   // An owner of an earlier release refuses a field that it does not know.
-  if (connection_.get_portal().port.has_feature_level(kFourthFeatureLevel)) {
+  if (connection_.get_portal().port.has_feature(Feature::kStrictFences)) {
     command.set_peer_address(host_.peer_address);
   }
   relay_request(request.opcode, view_as_bytes(command.SerializeAsString()), std::move(on_reply));

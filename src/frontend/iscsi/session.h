@@ -40,8 +40,7 @@ class Session final : private TaskHandler, private scsi::Transport {
     LateWriteGuard::LogicalTime time;
   };
 
-  [[nodiscard]] uint64_t get_pdu_bytes(const Header& header) const override;
-  void handle_command(const Pdu& pdu) override;
+  void handle_command(const Header& header, RequestPayload data) override;
   void handle_task_request(const Header& header) override;
   void handle_data_out(const Pdu& pdu) override;
   void handle_ping_reply(uint32_t transfer_tag) override;
@@ -55,7 +54,7 @@ class Session final : private TaskHandler, private scsi::Transport {
     return transfers_.list_commands();
   }
   [[nodiscard]] bool can_submit() const override;
-  void submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
+  void submit_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,
                       PoolSession::ReplyCallback on_reply) override;
   void cancel_requests() override;
   MemoryAccount& get_account() override { return connection_.get_account(); }

@@ -44,7 +44,7 @@ void close_sessions(const Host& host, std::string_view reason) {
 }  // namespace
 
 Target::Target(Runtime& runtime, Network& link_network, const PoolLocator& pool,
-               size_t controller_index, PoolPort& port, EventSink* events)
+               size_t controller_index, PoolPort& port, PoolThreads& threads, EventSink* events)
     : portal_{.runtime = runtime,
               .link_network = link_network,
               .pool = pool,
@@ -60,6 +60,7 @@ Target::Target(Runtime& runtime, Network& link_network, const PoolLocator& pool,
                    return fmt::format("{},t,0x{:04x}", portal_.get_target_name(),
                                       get_portal_group_tag(portal_.controller_index));
                  }}),
+      groups_(runtime, threads),
       notifier_(runtime, port, kIscsiInstanceName,
                 [this](CredentialId credential_id) { return hosts_.contains(credential_id); }),
       cleanup_timer_(runtime.create_timer([this] { destroy_closed_peers(); })) {}
@@ -145,7 +146,7 @@ void Target::add_connection(std::unique_ptr<Stream> stream) {
   const uint64_t id = next_peer_id_++;
   const bool is_eviction_due = anonymous_connections_.add_connection(id, stream->get_peer_host());
   peers_[id].connection = std::make_unique<Connection>(
-      portal_, std::move(stream),
+      portal_, groups_, id, std::move(stream),
       Connection::Callbacks{.admit_session = std::bind_front(&Target::admit_session, this, id),
                             .before_request = std::bind_front(&Target::update_view, this),
                             .on_close = std::bind_front(&Target::handle_close, this, id)});

@@ -11,7 +11,7 @@ namespace pairstore::iscsi {
 class Target final : public FrontEnd {
  public:
   Target(Runtime& runtime, Network& link_network, const PoolLocator& pool, size_t controller_index,
-         PoolPort& port, EventSink* events = nullptr);
+         PoolPort& port, PoolThreads& threads, EventSink* events = nullptr);
 
   // Does nothing if the controller has no iscsi_address.
   Status listen();
@@ -55,6 +55,7 @@ class Target final : public FrontEnd {
 
   Portal portal_;
   scsi::TargetPort port_;
+  TransportGroups<PduTransport> groups_;
   std::shared_ptr<const AccessView> view_;  // That the sessions have.
   std::map<CredentialId, Host> hosts_;
   std::map<uint64_t, Peer> peers_;

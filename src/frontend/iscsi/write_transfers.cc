@@ -18,12 +18,6 @@ void WriteTransfers::add_command(const scsi::Command& command, ByteSpan immediat
   start_transfers();
 }
 
-uint64_t WriteTransfers::get_pdu_bytes(const Header& header) const {
-  const auto transfer =
-      std::ranges::find(active_, header.transfer_tag.value(), &Transfer::transfer_tag);
-  return transfer == active_.end() ? kRequestOverheadBytes + header.data_size : 0;
-}
-
 std::optional<scsi::Command> WriteTransfers::handle_data_out(const Pdu& pdu) {
   const Header& header = pdu.header;
   const auto transfer =
@@ -64,6 +58,7 @@ std::vector<scsi::Command> WriteTransfers::remove_commands(
     transfers->remove_if([&](const Transfer& transfer) {
       if (!is_removed(transfer.command)) return false;
       commands.push_back(transfer.command);
+      if (transfer.request_count > 0) connection_.cancel_burst(transfer.transfer_tag);
       connection_.get_account().remove_transfer(transfer.charged_bytes);
       return true;
     });

@@ -25,8 +25,6 @@ class WriteTransfers {
   [[nodiscard]] bool is_empty() const { return active_.empty(); }
   // Requires less immediate_data than the command expects.
   void add_command(const scsi::Command& command, ByteSpan immediate_data);
-  // Returns the memory to reserve for a Data-Out PDU.
-  [[nodiscard]] uint64_t get_pdu_bytes(const Header& header) const;
   // Ignores the data of a command that has been removed. Removes and returns a command whose burst
   // has ended after a PDU that was out of sequence. See RFC 7143, section 7.9.
   std::optional<scsi::Command> handle_data_out(const Pdu& pdu);

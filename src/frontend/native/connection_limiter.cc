@@ -14,14 +14,17 @@ constexpr uint64_t kInvalidCredentialDivisor = 4;
 Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principal,
                                                        const HostTable* hosts,
                                                        size_t mapping_count) {
-  if (hosts != nullptr) {
+  const CredentialId credential_id = principal.credential_id;
+  const bool is_registered = !principal.is_administrator();
+  // In a reconnect storm, the time for each valid host must not grow with the number of hosts.
+  if (hosts != nullptr && (last_table_ != std::pair(hosts, hosts->get_change_count()) ||
+                           (is_registered && !is_valid(credential_id)))) {
+    last_table_ = {hosts, hosts->get_change_count()};
     valid_credential_ids_.emplace();
     for (const auto& [name, host] : hosts->get_records()) {
       for (const CredentialId id : list_valid_credentials(host)) valid_credential_ids_->insert(id);
     }
   }
-  const CredentialId credential_id = principal.credential_id;
-  const bool is_registered = !principal.is_administrator();
   const auto entry = counts_.find(credential_id);
   const uint64_t count = entry == counts_.end() ? 0 : entry->second;
   const uint64_t host_limit = get_host_connection_limit(settings_, mapping_count);
@@ -39,15 +42,19 @@ Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principa
                         "such connections; map a volume to the host, or renew its host file",
                         principal.host_name);
     }
-  } else if ((is_registered ? count_host_connections(/*has_valid_credential=*/true) : count) >=
-             settings_.max_count) {
+  } else if (is_registered
+                 ? registered_count_ >= settings_.max_count &&
+                       count_host_connections(/*has_valid_credential=*/true) >= settings_.max_count
+                 : count >= settings_.max_count) {
     return make_error(ErrorCode::kUnavailable,
                       "the pool has its limit of {} connections; close some or raise "
                       "connections.max_count",
                       settings_.max_count);
   }
   ++counts_[credential_id];
-  return ConnectionSlot(nullptr, [this, credential_id](void* /*unused*/) {
+  if (is_registered) ++registered_count_;
+  return ConnectionSlot(nullptr, [this, credential_id, is_registered](void* /*unused*/) {
+    if (is_registered) --registered_count_;
     if (--counts_[credential_id] == 0) counts_.erase(credential_id);
   });
 }

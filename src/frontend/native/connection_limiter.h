@@ -37,6 +37,8 @@ class ConnectionLimiter {
   // By credential and not by name, so that a revoked credential cannot exclude its successor.
   std::map<CredentialId, uint64_t> counts_;
   std::optional<std::set<CredentialId>> valid_credential_ids_;  // From the last table.
+  std::pair<const HostTable*, uint64_t> last_table_;  // With its change count. Only compared.
+  uint64_t registered_count_ = 0;                     // Without the administrator's connections.
 };
 
 }  // namespace pairstore

@@ -78,7 +78,7 @@ void Association::attach_queue(Queue& queue) {
   if (const auto entry = io_queues_.find(queue_id); entry != io_queues_.end()) {
     close_io_queue(*entry->second);
   }
-  queue.connection->allow_io_transfers();
+  queue.connection->allow_io_transfers(subsystem_.id_offset);
   io_queues_[queue_id] = &queue;
   last_queue_age_ = {};
   queue.write_state = write_history_.add_queue();
@@ -123,12 +123,12 @@ void Association::report_deliveries() {
   subsystem_.port.report_delivery(ids);
 }
 
-void Association::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+void Association::handle_command(Queue& queue, IncomingCommand& incoming) {
   record_host_activity();
   if (&queue == &admin_queue_) {
-    handle_admin_command(command);
+    handle_admin_command(incoming.command);
   } else {
-    handle_io_command(queue, command, data);
+    handle_io_command(queue, incoming.command, std::move(incoming.data), incoming.data_checksum);
   }
 }
 
@@ -142,7 +142,9 @@ void Association::handle_admin_command(const Command& command) {
   }
 }
 
-void Association::handle_io_command(Queue& queue, const Command& command, ByteSpan data) {
+void Association::handle_io_command(Queue& queue, const Command& command, RequestPayload payload,
+                                    std::optional<uint32_t> data_checksum) {
+  const ByteSpan data = payload.get_bytes();  // That of a Write may be ciphertext.
   if (!session_) {
     complete_io_command(queue, command, StatusCode::kAnaInaccessible, {});
     return;
@@ -166,7 +168,7 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     queue.connection->send_response(command.id, check_empty_command(command));
     return;
   }
-  if (!write_history_.admit_command(queue.write_state, *requests, data)) {
+  if (!write_history_.admit_command(queue.write_state, *requests, data, data_checksum)) {
     complete_io_command(queue, command, StatusCode::kInternalPathError, {});
     return;
   }
@@ -187,10 +189,12 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     }
     complete_io_command(queue, command, status, result.value_or(ByteSpan()));
   };
-  for (const HostRequest& request : *requests) {
-    submit_request(queue, command, request,
-                   request.opcode == HostOpcode::kWrite ? data : ByteSpan(), on_reply);
+  if (command.opcode == Opcode::kWrite) {
+    submit_request(queue, command, requests->front(), std::move(payload), on_reply);
+    return;
   }
+  for (const HostRequest& request : *requests)
+    submit_request(queue, command, request, {}, on_reply);
 }
 
 void Association::handle_compare(Queue& queue, const Command& command, ByteSpan data) {
@@ -267,10 +271,11 @@ void Association::handle_reservation_command(Queue& queue, const Command& comman
 }
 
 void Association::submit_request(Queue& queue, const Command& command, HostRequest request,
-                                 ByteSpan payload, PoolSession::ReplyCallback on_reply) {
+                                 RequestPayload payload, PoolSession::ReplyCallback on_reply) {
   request.flags = kNvmeInitiatorId;
   request.volume_id = get_volume_id(request.volume_id, subsystem_.id_offset);
-  session_->submit_request(request, payload, &queue.connection->get_account(), std::move(on_reply),
+  session_->submit_request(request, std::move(payload), &queue.connection->get_account(),
+                           std::move(on_reply),
                            [this, &queue, command_id = command.id](const SessionRequestId& id) {
                              queue.connection->track_request(command_id, id);
                              tracking_queue_ids_.insert(queue.connection->get_queue_id());
@@ -319,7 +324,7 @@ void Association::continue_commands() {
       if (must_pause_io()) {
         complete_io_command(*queue, command, StatusCode::kInternalPathError, {});
       } else {
-        handle_io_command(*queue, command, data);
+        handle_io_command(*queue, command, ByteSpan(data));
       }
     }
   }

@@ -60,7 +60,7 @@ class Association {
   // An I/O queue replaces the one with its ID, whose end may still be in the network.
   void attach_queue(Queue& queue);
   // Requires an attached queue.
-  void handle_command(Queue& queue, const Command& command, ByteSpan data);
+  void handle_command(Queue& queue, IncomingCommand& incoming);
   // Requires an attached I/O queue. See FusedCommands.
   void handle_fused_commands(Queue& queue, const Command& compare, const Command& write,
                              ByteSpan data);
@@ -125,13 +125,15 @@ class Association {
 
  private:
   void handle_admin_command(const Command& command);
-  void handle_io_command(Queue& queue, const Command& command, ByteSpan data);
+  // See IncomingCommand for data_checksum.
+  void handle_io_command(Queue& queue, const Command& command, RequestPayload payload,
+                         std::optional<uint32_t> data_checksum = std::nullopt);
   // These require the session.
   void handle_compare(Queue& queue, const Command& command, ByteSpan data);
   void handle_reservation_command(Queue& queue, const Command& command, ByteSpan data);
   // request.volume_id is an NSID.
-  void submit_request(Queue& queue, const Command& command, HostRequest request, ByteSpan payload,
-                      PoolSession::ReplyCallback on_reply);
+  void submit_request(Queue& queue, const Command& command, HostRequest request,
+                      RequestPayload payload, PoolSession::ReplyCallback on_reply);
   // Call at the arrival of each command.
   void record_host_activity();
   void report_deliveries();

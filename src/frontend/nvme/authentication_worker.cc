@@ -1,47 +1,34 @@
 #include "frontend/nvme/authentication_worker.h"
 
 namespace pairstore::nvme {
-namespace {
 
-// Enough to keep the thread busy, and few enough that hang detection sees its progress.
-constexpr size_t kMaxStartedJobCount = 8;
+class AuthenticationWorker::PendingJob final : public JobPool::Job {
+ public:
+  PendingJob(AuthenticationWorker& worker, AuthenticationWorker::Job job)
+      : worker_(worker), job_(std::move(job)) {}
 
-void execute_job(Runtime& runtime, AuthenticationWorker::Job& job) {
-  job.response = job.authenticator.handle_send(runtime, job.secrets, job.command, job.data);
-}
+  void run(Runtime& runtime) override {
+    job_.response = job_.authenticator.handle_send(runtime, job_.secrets, job_.command, job_.data);
+  }
+  void complete() override {
+    worker_.jobs_.erase(job_.connection_id);
+    worker_.on_complete_(job_);
+  }
 
-}  // namespace
+ private:
+  AuthenticationWorker& worker_;
+  AuthenticationWorker::Job job_;
+};
 
 void AuthenticationWorker::submit_job(Job job) {
-  if (!worker_) worker_ = runtime_.start_worker().value_or(nullptr);
-  if (!worker_) {  // Descriptors are exhausted.
-    execute_job(runtime_, job);
-    on_complete_(job);
-    return;
-  }
-  waiting_jobs_.push_back(std::move(job));
-  start_jobs();
+  std::shared_ptr<PendingJob>& pending = jobs_[job.connection_id];
+  pending = std::make_shared<PendingJob>(*this, std::move(job));
+  // Hosts wait a minute for a command, and give up an association if one of its queues fails.
+  queue_->submit_job(pending, JobPool::Order::kOldestFirst);
 }
 
 void AuthenticationWorker::cancel_jobs(absl::FunctionRef<bool(uint64_t connection_id)> has_ended) {
-  std::erase_if(waiting_jobs_,
-                [has_ended](const Job& job) { return has_ended(job.connection_id); });
-}
-
-void AuthenticationWorker::start_jobs() {
-  for (; started_count_ < kMaxStartedJobCount && !waiting_jobs_.empty(); ++started_count_) {
-    worker_->post_to_worker([this, &worker = *worker_, job = std::move(waiting_jobs_.front()),
-                             lifetime = lifetime_.make_observer()]() mutable {
-      execute_job(worker.get_runtime(), job);
-      worker.post_to_parent([this, job = std::move(job), lifetime = std::move(lifetime)]() mutable {
-        if (lifetime.expired()) return;
-        --started_count_;
-        start_jobs();
-        on_complete_(job);
-      });
-    });
-    waiting_jobs_.pop_front();
-  }
+  std::erase_if(jobs_, [has_ended](const auto& entry) { return has_ended(entry.first); });
 }
 
 }  // namespace pairstore::nvme

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
-#include "base/lifetime_guard.h"
 #include "frontend/nvme/authenticator.h"
+#include "runtime/job_pool.h"
 
 namespace pairstore::nvme {
 
-// Executes Authentication Send commands on a thread of its own. Each needs a modular
+// Executes Authentication Send commands on threads of their own. Each needs a modular
 // exponentiation, which takes longer than a write, and hundreds of hosts can connect at once.
 class AuthenticationWorker {
  public:
@@ -20,22 +20,20 @@ class AuthenticationWorker {
     Response response;
   };
 
-  AuthenticationWorker(Runtime& runtime, Callback<Job&> on_complete)
-      : runtime_(runtime), on_complete_(std::move(on_complete)) {}
+  AuthenticationWorker(Runtime& runtime, size_t core_count, Callback<Job&> on_complete)
+      : on_complete_(std::move(on_complete)), pool_(runtime, "authentication", core_count) {}
 
+  // A connection has at most one job.
   void submit_job(Job job);
-  // Jobs that have started still complete.
   void cancel_jobs(absl::FunctionRef<bool(uint64_t connection_id)> has_ended);
 
  private:
-  void start_jobs();
+  class PendingJob;
 
-  Runtime& runtime_;
   Callback<Job&> on_complete_;
-  std::deque<Job> waiting_jobs_;
-  size_t started_count_ = 0;
-  LifetimeGuard lifetime_;
-  std::unique_ptr<WorkerLoop> worker_;  // Started for the first job.
+  JobPool pool_;
+  std::shared_ptr<JobPool::Queue> queue_ = pool_.create_queue();
+  std::map<uint64_t, std::shared_ptr<PendingJob>> jobs_;  // By connection ID.
 };
 
 }  // namespace pairstore::nvme

@@ -1,9 +1,8 @@
 // What the pool's state allows an NVMe host to do.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "frontend/access_view.h"
@@ -31,15 +30,19 @@ using NamespaceMap = std::map<uint32_t, Namespace>;  // By NSID.
 // The hosts of an AccessView by NQN. It is never changed, so any thread may read it.
 class HostIndex {
  public:
-  explicit HostIndex(std::shared_ptr<const AccessView> view);
+  // Shares with previous, which may be null, what the two views have in common.
+  HostIndex(std::shared_ptr<const AccessView> view, const HostIndex* previous);
 
   // Returns null if no registered host has the NQN.
   [[nodiscard]] const HostView* find_host(const std::string& nqn) const;
   [[nodiscard]] const AccessView* get_view() const { return view_.get(); }
 
  private:
+  using Bucket = std::set<std::pair<std::string, std::string>>;  // NQNs and their hosts' names.
+
   std::shared_ptr<const AccessView> view_;
-  absl::flat_hash_map<std::string, const HostView*> hosts_by_nqn_;
+  // By get_host_bucket() of the NQN. An empty one may be null.
+  std::array<std::shared_ptr<const Bucket>, kHostBucketCount> buckets_;
 };
 
 HostIdentity get_host_identity(const HostView& host);

@@ -1,276 +1,147 @@
 #include "frontend/nvme/queue_connection.h"
 
+#include "base/test_hooks.h"
+#include "frontend/nvme/identifiers.h"
 #include "frontend/nvme/io_commands.h"
+#include "frontend/nvme/write_history.h"
 
 namespace pairstore::nvme {
 namespace {
 
-// Of the commands whose data has been requested. While memory is short, it is 1.
-constexpr size_t kMaxTransferCount = 8;
 constexpr size_t kRangesPerYield = 128;
 
-template <FixedLayout Header>
-std::optional<Header> parse_header(const Pdu& pdu) {
-  ByteSpan bytes = pdu.header;
-  return bytes.size() == sizeof(Header) ? consume_struct<Header>(bytes) : std::nullopt;
+// True if the transport would have aborted it, had it learned of the preemption earlier.
+bool has_waited_for_data(const IncomingCommand& incoming) {
+  return incoming.fused_write ||
+         (needs_transfer(incoming.command) && is_abortable_write(incoming.command));
 }
 
-bool needs_transfer(const Command& command) {
-  return command.has_host_data() && command.sgl_type == kTransportSgl;
+// On a front-end thread. id_offset is that of the Subsystem. An outdated one costs only time.
+void prepare_command(IncomingCommand& incoming, QueueTransport& transport, ThreadContext& context,
+                     uint32_t id_offset) {
+  const Command& command = incoming.command;
+  const ByteSpan data = incoming.data.get_bytes();
+  auto request = translate_block_command(command, HostOpcode::kWrite);
+  if (command.opcode == Opcode::kWrite && request && request->length == data.size()) {
+    request->volume_id = get_volume_id(request->volume_id, id_offset);
+    incoming.data_checksum = WriteHistory::compute_checksum(data);
+    incoming.data = context.preparer.prepare_payload(*request, data);
+  } else {
+    incoming.data.retain();
+  }
+  incoming.charged_bytes = get_command_bytes(command);
+  context.runtime.request_polling();
+  // It can become hundreds of requests. Reading continues once the loop has got to it.
+  if (command.opcode == Opcode::kDatasetManagement) transport.set_reading_paused(true);
 }
-
-constexpr auto kGetTransferTag = [](const auto& transfer) { return transfer.command.id; };
 
 }  // namespace
 
-QueueConnection::QueueConnection(Clock& clock, std::unique_ptr<Stream> stream, MemoryBudget& budget,
+QueueConnection::QueueConnection(Runtime& runtime, QueueGroups& groups, uint64_t connection_id,
+                                 std::unique_ptr<Stream> stream, MemoryBudget& budget,
                                  Callbacks callbacks)
-    : stream_(std::move(stream)),
-      callbacks_(std::move(callbacks)),
-      account_(budget, {.peer_host = stream_->get_peer_host(),
-                        .get_output_bytes = [this] { return stream_->get_queued_bytes(); },
-                        .on_grant = [this] { update_reading(); },
-                        .on_eviction = [this](const Error& error) { handle_close(error); }}),
-      fused_commands_(
-          {.on_pair = std::move(callbacks_.on_fused_commands),
-           .on_failure = [this](uint16_t command_id,
-                                StatusCode status) { send_response(command_id, status); }}),
-      yield_timer_(clock.create_timer([this] { update_reading(); })) {
-  stream_->set_handler(*this);
+    : TransportHandle(runtime, groups, connection_id, std::move(stream), budget,
+                      std::move(callbacks.on_close)),
+      on_pdu_(std::move(callbacks.on_pdu)),
+      on_command_(std::move(callbacks.on_command)),
+      resume_timer_(runtime.create_timer([this] {
+        is_yielding_ = false;
+        start_held_commands();
+      })) {
+  connect_local_transport();
+}
+
+QueueTransport::Callbacks QueueConnection::make_callbacks(Group& group, QueueTransport& transport) {
+  const auto push_command = [&group, &transport, id = get_connection_id(),
+                             id_offset = id_offset_](IncomingCommand&& incoming) {
+    incoming.connection_id = id;
+    if (group.has_thread()) prepare_command(incoming, transport, group.get_context(), id_offset);
+    group.push_input(transport, std::move(incoming));
+  };
+  return {.on_pdu =
+              [this, &group] {
+                if (!group.has_thread()) on_pdu_();
+              },
+          .on_command = [push_command](
+                            const Command& command,
+                            ByteSpan data) { push_command({.command = command, .data = data}); },
+          .on_fused_commands =
+              [push_command](const Command& compare, const Command& write, ByteSpan data) {
+                push_command({.command = compare,
+                              .fused_write = std::make_unique<const Command>(write),
+                              .data = data});
+              }};
 }
 
 void QueueConnection::set_queue(uint16_t queue_id, uint16_t queue_size) {
   queue_id_ = queue_id;
-  queue_size_ = queue_size;
+  get_local_transport().set_queue(queue_id, queue_size);
 }
 
-void QueueConnection::send_response(uint16_t command_id, StatusCode status, ByteSpan data,
-                                    uint64_t result) {
-  if (is_closed_) return;
-  ++completed_count_;
-  if (!data.empty()) {
-    const TransferHeader header{.command_id = command_id,
-                                .length = static_cast<uint32_t>(data.size())};
-    send_pdu(*stream_,
-             {.type = PduType::kControllerData, .header = view_struct_bytes(header), .data = data},
-             digests_);
+void QueueConnection::allow_io_transfers(uint32_t id_offset) {
+  tls_credential_id_ = get_tls_credential_id();
+  is_io_queue_ = true;
+  id_offset_ = id_offset;
+  get_local_transport().allow_io_transfers();
+  allow_moves();
+}
+
+void QueueConnection::handle_input(IncomingCommand&& incoming) {
+  if (!is_local() && !is_closed()) on_pdu_();
+  if (is_closed()) return;
+  if (incoming.fused_write) end_moves();
+  record_request(incoming.command.data_length);
+  // See prepare_command().
+  const bool has_transport_paused =
+      is_on_thread() && incoming.command.opcode == Opcode::kDatasetManagement;
+  is_transport_paused_ |= has_transport_paused;
+  const bool is_aborted = !pending_aborts_.empty() && has_waited_for_data(incoming) &&
+                          pending_aborts_.contains(incoming.command.namespace_id);
+  if (held_commands_.empty() && (is_local() || !must_hold(incoming))) {
+    start_command(incoming, is_aborted);
+    if (has_transport_paused) update_reading();
+    return;
   }
-  const CompletionEntry entry{.result = result,
-                              .queue_head = static_cast<uint16_t>(received_count_ % queue_size_),
-                              .queue_id = queue_id_,
-                              .command_id = command_id,
-                              .status = static_cast<uint16_t>(std::to_underlying(status) << 1U)};
-  send_pdu(*stream_, {.type = PduType::kResponse, .header = view_struct_bytes(entry)}, digests_);
-  response_bytes_ += sizeof(CommonHeader) + sizeof(entry) + data.size();
-  const auto tracked = tracked_requests_.extract(command_id);
-  if (tracked.empty() || (status != StatusCode::kSuccess && !is_final_error(status))) return;
-  for (const SessionRequestId& id : tracked.mapped()) {
-    undelivered_replies_.emplace_back(response_bytes_, id);
-  }
+  record_probe("nvme.command_held");
+  incoming.data.retain();
+  get_account().add_held_request(incoming.charged_bytes);
+  held_commands_.push_back({std::move(incoming), is_aborted});
+  update_reading();
 }
 
-std::vector<SessionRequestId> QueueConnection::take_tracked_requests(uint16_t command_id) {
-  auto entry = tracked_requests_.extract(command_id);
-  return entry ? std::move(entry.mapped()) : std::vector<SessionRequestId>();
+bool QueueConnection::must_hold(const IncomingCommand& incoming) const {
+  if (incoming.fused_write && !is_local()) return true;
+  return (is_paused_by_caller_ || is_yielding_) && incoming.command.opcode != Opcode::kFabrics;
 }
 
-bool QueueConnection::take_delivered_replies(std::vector<SessionRequestId>& ids) {
-  if (!undelivered_replies_.empty()) {
-    const size_t unacknowledged_bytes = stream_->find_unacknowledged_bytes().value_or(SIZE_MAX);
-    std::erase_if(undelivered_replies_, [&](const auto& reply) {
-      if (reply.first > confirmed_response_bytes_ ||
-          response_bytes_ - reply.first < unacknowledged_bytes) {
-        return false;
+void QueueConnection::start_command(IncomingCommand& incoming, bool is_aborted) {
+  const Command& command = incoming.command;
+  replace_charge(incoming.charged_bytes, [&] {
+    if (is_aborted) {
+      send_response(command.id, StatusCode::kReservationConflict);
+      if (incoming.fused_write) {
+        send_response(incoming.fused_write->id, StatusCode::kFailedFusedCommand);
       }
-      ids.push_back(reply.second);
-      return true;
-    });
-  }
-  return !undelivered_replies_.empty() || !tracked_requests_.empty();
-}
-
-void QueueConnection::abort_incomplete_writes(uint32_t namespace_id) {
-  const auto abort_write = [namespace_id](Transfer& transfer) {
-    const Command& command = transfer.command;
-    if (command.namespace_id == namespace_id &&
-        (command.opcode == Opcode::kWrite || command.opcode == Opcode::kDatasetManagement)) {
-      transfer.status = StatusCode::kReservationConflict;
+      return;
     }
-  };
-  std::ranges::for_each(waiting_transfers_, abort_write);
-  std::ranges::for_each(transfers_, abort_write);
-  fused_commands_.abort_operations(namespace_id);
-}
-
-void QueueConnection::set_reading_paused(bool is_paused) {
-  is_paused_by_caller_ = is_paused;
-  has_held_pdu_ &= is_paused;
-  update_reading();
-}
-
-void QueueConnection::update_reading() {
-  const bool is_paused = has_held_pdu_ || account_.is_waiting() || yield_timer_->is_pending() ||
-                         (!is_io_queue_ && stream_->get_queued_bytes() > kMaxAdminDataSize);
-  if (std::exchange(is_paused_, is_paused) != is_paused) stream_->set_reading_paused(is_paused);
-}
-
-bool QueueConnection::admit_pdu(ByteSpan input) {
-  const auto header = consume_struct<CommonHeader>(input);
-  // An incomplete header needs no memory, and does not tell how much its PDU needs.
-  if (!is_io_queue_ || !header || sizeof(CommonHeader) + input.size() < header->header_length)
-    return true;
-  if (is_paused_by_caller_) {
-    ByteSpan rest = input;
-    const auto command = consume_struct<Command>(rest);
-    has_held_pdu_ =
-        header->type != PduType::kCommand || !command || command->opcode != Opcode::kFabrics;
-  }
-  if (!has_held_pdu_ && account_.try_reserve(get_pdu_bytes(*header, input))) return true;
-  update_reading();
-  return false;
-}
-
-uint64_t QueueConnection::get_pdu_bytes(const CommonHeader& header, ByteSpan rest) const {
-  const uint64_t own_bytes =
-      kRequestOverheadBytes + std::min(header.total_length, kMaxTransferSize);
-  if (header.type == PduType::kCommand) {
-    const auto command = consume_struct<Command>(rest);
-    if (command && !needs_transfer(*command))
-      return std::max(own_bytes, get_command_bytes(*command));
-  } else if (header.type == PduType::kHostData) {
-    const auto part = consume_struct<TransferHeader>(rest);
-    const auto transfer = part ? std::ranges::find(transfers_, part->transfer_tag, kGetTransferTag)
-                               : transfers_.end();
-    // The first part has reserved the memory of the later ones.
-    if (transfer != transfers_.end())
-      return transfer->charged_bytes > 0 ? 0 : get_command_bytes(transfer->command);
-  }
-  return own_bytes;
-}
-
-void QueueConnection::handle_drain() {
-  account_.update_output();
-  update_reading();
-}
-
-size_t QueueConnection::handle_data(ByteSpan data) {
-  ByteSpan rest = data;
-  while (!is_closed_ && !is_paused_ && admit_pdu(rest)) {
-    const auto parsed = consume_pdu(rest, digests_, get_max_data_size());
-    if (!parsed) terminate(parsed.error());
-    const std::optional<Pdu> pdu = parsed.value_or(std::nullopt);
-    if (!pdu) break;
-    callbacks_.on_pdu();
-    if (const auto error = is_closed_ ? std::nullopt : handle_pdu(*pdu)) terminate(*error);
-    account_.update_output();
-    account_.release_reservation();
-    if (!is_io_queue_) update_reading();
-  }
-  return data.size() - rest.size();
-}
-
-void QueueConnection::handle_close(const Error& error) {
-  if (!std::exchange(is_closed_, true)) callbacks_.on_close(error.message);
-}
-
-std::optional<FatalError> QueueConnection::handle_pdu(const Pdu& pdu) {
-  if (is_initialized_ == (pdu.type == PduType::kInitializeRequest)) {
-    return FatalError::kSequenceError;
-  }
-  switch (pdu.type) {
-    case PduType::kInitializeRequest:
-      return handle_initialize_request(pdu);
-    case PduType::kCommand:
-      return handle_command(pdu);
-    case PduType::kHostData:
-      return handle_host_data(pdu);
-    case PduType::kHostTermination:
-      handle_close({.code = ErrorCode::kProtocolError, .message = "the host sent H2CTermReq"});
-      return std::nullopt;
-    default:
-      return FatalError::kInvalidHeader;
-  }
-}
-
-std::optional<FatalError> QueueConnection::handle_initialize_request(const Pdu& pdu) {
-  const auto request = parse_header<InitializeHeader>(pdu);
-  if (!request || !pdu.data.empty()) return FatalError::kInvalidHeader;
-  if (request->format_version != 0 || request->data_alignment != 0) {
-    return FatalError::kUnsupportedParameter;
-  }
-  is_initialized_ = true;
-  digests_ = request->digests & uint8_t{kHeaderDigestFlag | kDataDigestFlag};
-  const InitializeHeader response{.digests = digests_, .max_data_length = kMaxTransferSize};
-  send_pdu(*stream_, {.type = PduType::kInitializeResponse, .header = view_struct_bytes(response)},
-           /*digests=*/0);
-  return std::nullopt;
-}
-
-std::optional<FatalError> QueueConnection::handle_command(const Pdu& pdu) {
-  const auto command = parse_header<Command>(pdu);
-  if (!command) return FatalError::kInvalidHeader;
-  if (++received_count_ - completed_count_ > kMaxQueueSize) return FatalError::kSequenceError;
-  if (is_io_queue_) fused_commands_.record_arrival(*command);
-
-  const bool has_transfer = needs_transfer(*command);
-  const size_t capsule_data_size =
-      command->has_host_data() && !has_transfer ? command->data_length : 0;
-  if (pdu.is_data_corrupt) {
-    deliver_command(*command, StatusCode::kTransientTransportError);
-  } else if (pdu.data.size() != capsule_data_size ||
-             (capsule_data_size > 0 && command->data_offset != 0) ||
-             command->data_length > (has_transfer ? get_max_data_size() : kMaxTransferSize)) {
-    deliver_command(*command, StatusCode::kInvalidDataLength);
-  } else if (has_transfer) {
-    waiting_transfers_.push_back({.command = *command});
-    request_transfers();
-  } else {
-    deliver_command(*command, StatusCode::kSuccess, pdu.data);
-  }
-  return std::nullopt;
-}
-
-std::optional<FatalError> QueueConnection::handle_host_data(const Pdu& pdu) {
-  const auto header = parse_header<TransferHeader>(pdu);
-  if (!header || header->length != pdu.data.size()) return FatalError::kInvalidHeader;
-  const auto entry = std::ranges::find(transfers_, header->transfer_tag, kGetTransferTag);
-  if (entry == transfers_.end()) return FatalError::kSequenceError;
-  const size_t missing_size = entry->command.data_length - entry->data.size();
-  if (header->offset != entry->data.size() || header->length > missing_size) {
-    return FatalError::kDataOutOfRange;
-  }
-  if (pdu.is_data_corrupt && entry->status == StatusCode::kSuccess) {
-    entry->status = StatusCode::kTransientTransportError;
-  }
-  const bool is_only_pdu = header->length == entry->command.data_length;
-  if (!is_only_pdu && entry->charged_bytes == 0) {
-    entry->charged_bytes = get_command_bytes(entry->command);
-    account_.add_transfer(entry->charged_bytes);
-    entry->data.reserve(entry->command.data_length);
-  }
-  if (!is_only_pdu) append_bytes(entry->data, pdu.data);
-  if (header->length < missing_size) return std::nullopt;
-
-  const Transfer transfer = std::move(*entry);
-  transfers_.erase(entry);
-  request_transfers();
-  deliver_command(transfer.command, transfer.status, is_only_pdu ? pdu.data : transfer.data);
-  account_.remove_transfer(transfer.charged_bytes);
-  return std::nullopt;
-}
-
-void QueueConnection::deliver_command(const Command& command, StatusCode status, ByteSpan data) {
-  if (command.is_fused() && fused_commands_.complete_transfer(command, status, data)) return;
-  if (status != StatusCode::kSuccess) {
-    send_response(command.id, status);
-  } else if (command.is_fused()) {
-    send_response(command.id, StatusCode::kInvalidField);
-  } else {
-    callbacks_.on_command(command, data);
+    const size_t data_size = incoming.data.size();
+    on_command_(incoming);
     if (is_io_queue_ && command.opcode == Opcode::kDatasetManagement) {
-      yield_after_ranges(data.size() / sizeof(DatasetRange));
+      yield_after_ranges(data_size / sizeof(DatasetRange));
     }
+  });
+}
+
+void QueueConnection::start_held_commands() {
+  while (!held_commands_.empty() && !must_hold(held_commands_.front().incoming)) {
+    on_pdu_();
+    if (is_closed()) return;
+    HeldCommand held = std::move(held_commands_.front());
+    held_commands_.pop_front();
+    start_command(held.incoming, held.is_aborted);
+    get_account().remove_held_request(held.incoming.charged_bytes);
   }
+  update_reading();
 }
 
 // Each range of 16 bytes becomes a request, so one receive could hold the loop for 16,000 requests.
@@ -278,29 +149,40 @@ void QueueConnection::yield_after_ranges(size_t range_count) {
   range_count_ += range_count;
   if (range_count_ < kRangesPerYield) return;
   range_count_ = 0;
-  yield_timer_->start(kYieldDelay);
+  is_yielding_ = true;
+  resume_timer_->start(kYieldDelay);
   update_reading();
 }
 
-void QueueConnection::request_transfers() {
-  const size_t max_count = is_io_queue_ && account_.has_full_allowance() ? kMaxTransferCount : 1;
-  while (!waiting_transfers_.empty() && transfers_.size() < max_count) {
-    const Command& command = transfers_.emplace_back(std::move(waiting_transfers_.front())).command;
-    waiting_transfers_.pop_front();
-    const TransferHeader header{
-        .command_id = command.id, .transfer_tag = command.id, .length = command.data_length};
-    send_pdu(*stream_, {.type = PduType::kReadyToTransfer, .header = view_struct_bytes(header)},
-             digests_);
-  }
+void QueueConnection::set_reading_paused(bool is_paused) {
+  is_paused_by_caller_ = is_paused;
+  if (!is_paused && !held_commands_.empty()) resume_timer_->start(kYieldDelay);
+  update_reading();
 }
 
-void QueueConnection::terminate(FatalError error) {
-  const TerminationHeader header{.error = error};
-  send_pdu(*stream_, {.type = PduType::kControllerTermination, .header = view_struct_bytes(header)},
-           /*digests=*/0);
-  handle_close({.code = ErrorCode::kProtocolError,
-                .message = fmt::format("invalid PDU: NVMe/TCP fatal error status {}",
-                                       std::to_underlying(error))});
+void QueueConnection::update_reading() {
+  const bool is_paused = is_paused_by_caller_ || is_yielding_ || !held_commands_.empty();
+  if (std::exchange(is_transport_paused_, is_paused) == is_paused) return;
+  run_on_transport([is_paused](QueueTransport& transport, Group& /*group*/) {
+    transport.set_reading_paused(is_paused);
+  });
+}
+
+void QueueConnection::abort_incomplete_writes(uint32_t namespace_id) {
+  for (auto& [incoming, is_aborted] : held_commands_) {
+    is_aborted |= incoming.command.namespace_id == namespace_id && has_waited_for_data(incoming);
+  }
+  pending_aborts_.insert(namespace_id);
+  run_on_transport([this, id = get_connection_id(), namespace_id](QueueTransport& transport,
+                                                                  Group& group) {
+    transport.abort_incomplete_writes(namespace_id);
+    group.run_on_loop(
+        id, [this, namespace_id] { pending_aborts_.erase(pending_aborts_.find(namespace_id)); });
+  });
+}
+
+void QueueConnection::handle_move_end() {
+  if (!held_commands_.empty()) resume_timer_->start(kYieldDelay);
 }
 
 }  // namespace pairstore::nvme

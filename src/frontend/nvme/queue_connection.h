@@ -1,121 +1,97 @@
 #pragma once
 
-#include <deque>
-#include <map>
+#include <set>
 
-#include "frontend/memory_budget.h"
-#include "frontend/nvme/fused_commands.h"
-#include "frontend/nvme/pdu.h"
+#include "frontend/nvme/queue_transport.h"
+#include "frontend/transport_handle.h"
 
 namespace pairstore::nvme {
 
-// The TCP connection of one queue. It delivers each command together with all of its data.
-// An I/O queue does not read a PDU until the memory budget has room for it and its response. Any
-// other queue reads only while it has little unsent output.
-class QueueConnection final : private StreamHandler {
+using QueueGroups = TransportGroups<QueueTransport>;
+
+// The TCP connection of one queue, as the pool's loop sees it. Only an I/O queue moves to the
+// front-end threads. A command on its way from there waits while reading is paused. See
+// QueueTransport for the methods without a comment.
+class QueueConnection final : public TransportHandle<QueueTransport> {
  public:
   // None of these may destroy the QueueConnection.
   struct Callbacks {
-    // Precedes the handling of each PDU.
+    // Precedes the handling of each command, and of each other PDU that arrives on the loop.
     Callback<> on_pdu;
-    // data is valid until the call returns.
-    Callback<const Command&, ByteSpan /*data*/> on_command;
-    // Replaces on_command for a fused operation. See FusedCommands.
-    Callback<const Command&, const Command&, ByteSpan> on_fused_commands;
+    Callback<IncomingCommand&> on_command;
     // The connection has ended, or the host has violated the protocol. Not called by close().
     Callback<std::string_view /*reason*/> on_close;
   };
 
-  QueueConnection(Clock& clock, std::unique_ptr<Stream> stream, MemoryBudget& budget,
-                  Callbacks callbacks);
+  // budget is the port's.
+  QueueConnection(Runtime& runtime, QueueGroups& groups, uint64_t connection_id,
+                  std::unique_ptr<Stream> stream, MemoryBudget& budget, Callbacks callbacks);
 
-  // Until this is called, a command may carry at most kMaxAdminDataSize bytes.
-  void allow_io_transfers() { is_io_queue_ = true; }
+  // Makes it an I/O queue. id_offset is that of the Subsystem.
+  void allow_io_transfers(uint32_t id_offset);
   void set_queue(uint16_t queue_id, uint16_t queue_size);
-  // Call once for each delivered command. Outside on_command, update the account afterwards.
+  // Outside on_command, update the account afterwards.
   void send_response(uint16_t command_id, StatusCode status, ByteSpan data = {},
-                     uint64_t result = 0);
-  // The command's response will be the status of this request. See PoolPort::awaits_delivery().
-  void track_request(uint16_t command_id, const SessionRequestId& id) {
-    tracked_requests_[command_id].push_back(id);
+                     uint64_t result = 0) {
+    send_output({command_id, status, result}, data);
   }
-  // Returns the tracked requests of a command that will get no final status.
-  std::vector<SessionRequestId> take_tracked_requests(uint16_t command_id);
-  // The host has used the association after the responses that have been sent so far.
-  void confirm_responses() { confirmed_response_bytes_ = response_bytes_; }
-  // Moves the requests whose confirmed responses TCP has delivered to ids. Returns false if none
-  // remains.
-  bool take_delivered_replies(std::vector<SessionRequestId>& ids);
-  // In place of send_response(), for a command that a reset has aborted.
-  void discard_command() { ++completed_count_; }
-  // The namespace's writes that still lack data fail with kReservationConflict once it has arrived.
   void abort_incomplete_writes(uint32_t namespace_id);
-  // Takes effect before the next PDU other than a Fabrics command, which completes a connect.
   void set_reading_paused(bool is_paused);
-  // Stops all input and output. The socket closes when the QueueConnection is destroyed.
-  void close() { is_closed_ = true; }
+  void close() { close_silently(); }
 
-  [[nodiscard]] bool is_closed() const { return is_closed_; }
-  [[nodiscard]] uint16_t get_queue_id() const { return queue_id_; }
-  // Returns the credential whose TLS key protects the connection, if any.
-  [[nodiscard]] std::optional<uint64_t> get_tls_credential_id() const {
-    return stream_->get_key_id();
+  // Only fused operations are tracked, and the first one brings its transport to the loop for good.
+  void track_request(uint16_t command_id, const SessionRequestId& id) {
+    get_local_transport().track_request(command_id, id);
   }
-  [[nodiscard]] uint64_t get_output_bytes() const { return stream_->get_queued_bytes(); }
-  MemoryAccount& get_account() { return account_; }
+  std::vector<SessionRequestId> take_tracked_requests(uint16_t command_id) {
+    if (!is_local()) return {};
+    return get_local_transport().take_tracked_requests(command_id);
+  }
+  void confirm_responses() {
+    if (is_local()) get_local_transport().confirm_responses();
+  }
+  bool take_delivered_replies(std::vector<SessionRequestId>& ids) {
+    return is_local() && get_local_transport().take_delivered_replies(ids);
+  }
+  // Not for an I/O queue.
+  void discard_command() { get_local_transport().discard_command(); }
+  [[nodiscard]] uint64_t get_output_bytes() { return get_local_transport().get_output_bytes(); }
+
+  [[nodiscard]] uint16_t get_queue_id() const { return queue_id_; }
+  [[nodiscard]] std::optional<uint64_t> get_tls_credential_id() const {
+    return is_io_queue_ ? tls_credential_id_ : get_local_transport().get_tls_credential_id();
+  }
 
  private:
-  struct Transfer {
-    Command command;
-    Bytes data;
-    uint64_t charged_bytes = 0;  // From the first of several parts on.
-    StatusCode status = StatusCode::kSuccess;
+  struct HeldCommand {
+    IncomingCommand incoming;
+    bool is_aborted;
   };
 
-  size_t handle_data(ByteSpan data) override;
-  void handle_drain() override;
-  void handle_close(const Error& error) override;
+  QueueTransport::Callbacks make_callbacks(Group& group, QueueTransport& transport) override;
+  void handle_input(IncomingCommand&& incoming) override;
+  void handle_move_end() override;
 
-  [[nodiscard]] uint32_t get_max_data_size() const {
-    return is_io_queue_ ? kMaxTransferSize : kMaxAdminDataSize;
-  }
-  // Returns false if the PDU at the front of input, of which a part may be missing, must wait.
-  bool admit_pdu(ByteSpan input);
-  [[nodiscard]] uint64_t get_pdu_bytes(const CommonHeader& header, ByteSpan rest) const;
-  void update_reading();
-  std::optional<FatalError> handle_pdu(const Pdu& pdu);
-  std::optional<FatalError> handle_initialize_request(const Pdu& pdu);
-  std::optional<FatalError> handle_command(const Pdu& pdu);
-  std::optional<FatalError> handle_host_data(const Pdu& pdu);
-  // status is that of the transfer of data.
-  void deliver_command(const Command& command, StatusCode status, ByteSpan data = {});
+  [[nodiscard]] bool must_hold(const IncomingCommand& incoming) const;
+  void start_command(IncomingCommand& incoming, bool is_aborted);
+  void start_held_commands();
   void yield_after_ranges(size_t range_count);
-  void request_transfers();
-  void terminate(FatalError error);
+  void update_reading();
 
-  std::unique_ptr<Stream> stream_;
-  Callbacks callbacks_;
-  MemoryAccount account_;
-  bool is_io_queue_ = false;
-  bool is_initialized_ = false;
-  bool is_paused_by_caller_ = false;
-  bool has_held_pdu_ = false;  // Because of is_paused_by_caller_.
-  bool is_paused_ = false;
-  bool is_closed_ = false;
-  uint8_t digests_ = 0;
+  Callback<> on_pdu_;
+  Callback<IncomingCommand&> on_command_;
+  std::deque<HeldCommand> held_commands_;
+  // The namespaces of the aborts that the transport has not confirmed.
+  std::multiset<uint32_t> pending_aborts_;
+  std::optional<uint64_t> tls_credential_id_;
+  uint32_t id_offset_ = 0;
   uint16_t queue_id_ = 0;
-  uint16_t queue_size_ = kMaxQueueSize;
-  uint64_t received_count_ = 0;
-  uint64_t completed_count_ = 0;
-  std::deque<Transfer> waiting_transfers_;  // Their data has not been requested yet.
-  std::vector<Transfer> transfers_;
-  uint64_t response_bytes_ = 0;  // Counts only a part of what has been sent.
-  uint64_t confirmed_response_bytes_ = 0;
-  std::map<uint16_t, std::vector<SessionRequestId>> tracked_requests_;  // By command ID.
-  std::vector<std::pair<uint64_t /*response_bytes_*/, SessionRequestId>> undelivered_replies_;
-  FusedCommands fused_commands_;
-  size_t range_count_ = 0;              // Of the Dataset Management commands since the last yield.
-  std::unique_ptr<Timer> yield_timer_;  // Reading is paused while it is pending.
+  bool is_io_queue_ = false;
+  bool is_paused_by_caller_ = false;
+  bool is_transport_paused_ = false;
+  size_t range_count_ = 0;  // Of the Dataset Management commands since the last yield.
+  bool is_yielding_ = false;
+  std::unique_ptr<Timer> resume_timer_;
 };
 
 }  // namespace pairstore::nvme

@@ -27,7 +27,9 @@ struct Subsystem {
     return port.find_target_uuid(pool.pool_index).value_or(Uuid());
   }
   [[nodiscard]] std::string get_nqn() const { return format_subsystem_nqn(pool, get_uuid()); }
-  [[nodiscard]] bool has_reservations() const { return port.has_feature_level(kThirdFeatureLevel); }
+  [[nodiscard]] bool has_reservations() const {
+    return port.has_feature(pairstore::Feature::kPersistentReservations);
+  }
 };
 
 }  // namespace pairstore::nvme

@@ -30,7 +30,7 @@ bool is_authentication_command(const Command& command) {
 }  // namespace
 
 Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port,
-               EventSink* events)
+               PoolThreads& threads, size_t core_count, EventSink* events)
     : subsystem_{.runtime = runtime,
                  .pool = pool,
                  .logger = Logger(pool.get_pool().name + " nvme", events),
@@ -38,8 +38,10 @@ Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_inde
                  .start_time = runtime.get_time(),
                  .cleanup_timer = runtime.create_timer([this] { destroy_closed_connections(); })},
       controller_index_(controller_index),
+      groups_(runtime, threads),
       associations_(subsystem_, controller_index),
-      authentication_worker_(runtime, std::bind_front(&Target::complete_authentication_job, this)),
+      authentication_worker_(runtime, core_count,
+                             std::bind_front(&Target::complete_authentication_job, this)),
       tls_keys_(std::make_shared<TlsKeyStore>(pool.cluster->secret)),
       tick_timer_(runtime, kTickInterval, [this] { handle_tick(); }) {}
 
@@ -63,13 +65,12 @@ void Target::add_connection(std::unique_ptr<Stream> stream) {
   queue.connection_id = connection_id;
   queue.peer_address = stream->get_peer_host();
   queue.connection = std::make_unique<QueueConnection>(
-      subsystem_.runtime, std::move(stream), subsystem_.port.get_memory_budget(),
+      subsystem_.runtime, groups_, connection_id, std::move(stream),
+      subsystem_.port.get_memory_budget(),
       QueueConnection::Callbacks{
           // So that a revocation or a preemption applies to this PDU.
           .on_pdu = [this] { update_view(); },
           .on_command = std::bind_front(&Target::handle_command, this, std::ref(queue)),
-          .on_fused_commands =
-              std::bind_front(&Target::handle_fused_commands, this, std::ref(queue)),
           .on_close = std::bind_front(&Target::close_queue, this, std::ref(queue))});
   update_view();  // For the TLS handshake.
   if (!anonymous_connections_.add_connection(connection_id, queue.peer_address)) return;
@@ -121,10 +122,8 @@ void Target::open_notification_session(CredentialId credential_id, bool is_depar
   if (!subsystem_.port.is_serving()) return;
   const auto& view = subsystem_.port.get_access_view();
   if (!view) return;
-  const auto host = std::ranges::find(view->hosts, credential_id, [](const HostView& other) {
-    return other.record.credential_id();
-  });
-  if (host == view->hosts.end()) return;
+  const HostView* host = view->find_host_by_credential(credential_id);
+  if (host == nullptr) return;
   NotificationSession& notification = notification_sessions_[credential_id];
   notification.is_departure = is_departure;
   notification.session = create_host_session(
@@ -170,12 +169,16 @@ std::vector<HostPath> Target::list_paths() const {
   return paths;
 }
 
-void Target::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+void Target::handle_command(Queue& queue, IncomingCommand& incoming) {
   if (is_queue_closed(queue)) return;
-  if (queue.authenticator && is_authentication_command(command)) {
+  const Command& command = incoming.command;
+  const ByteSpan data = incoming.data.get_bytes();
+  if (incoming.fused_write) {
+    queue.association->handle_fused_commands(queue, command, *incoming.fused_write, data);
+  } else if (queue.authenticator && is_authentication_command(command)) {
     handle_authentication_command(queue, command, data);
   } else if (queue.is_attached && !is_authentication_command(command)) {
-    pass_command(queue, command, data);
+    pass_command(queue, incoming);
   } else if (queue.association == nullptr && command.is_fabrics(FabricsType::kConnect)) {
     complete_setup_command(queue, command, connect_queue(queue, command, data));
   } else {
@@ -185,17 +188,11 @@ void Target::handle_command(Queue& queue, const Command& command, ByteSpan data)
   }
 }
 
-void Target::handle_fused_commands(Queue& queue, const Command& compare, const Command& write,
-                                   ByteSpan data) {
-  if (!is_queue_closed(queue))
-    queue.association->handle_fused_commands(queue, compare, write, data);
-}
-
-void Target::pass_command(Queue& queue, const Command& command, ByteSpan data) {
+void Target::pass_command(Queue& queue, IncomingCommand& incoming) {
   Association& association = *queue.association;
   const bool was_enabled = association.is_enabled();
   const bool was_shut_down = association.is_shut_down();
-  association.handle_command(queue, command, data);
+  association.handle_command(queue, incoming);
   if (!association.get_host()) limit_anonymous_output(queue.connection->get_output_bytes());
   // Not at Connect, because a delayed Connect of an abandoned association gets no further.
   if (!was_enabled && association.is_enabled()) associations_.handle_enable(association);
@@ -394,7 +391,7 @@ void Target::apply_view() {
   if (queues_.empty()) return;  // Building a view takes time in proportion to the mappings.
   const std::shared_ptr<const AccessView>& view = subsystem_.port.get_access_view();
   if (view.get() == (subsystem_.hosts ? subsystem_.hosts->get_view() : nullptr)) return;
-  subsystem_.hosts = view ? std::make_shared<HostIndex>(view) : nullptr;
+  subsystem_.hosts = view ? std::make_shared<HostIndex>(view, subsystem_.hosts.get()) : nullptr;
   if (view) subsystem_.id_offset = view->id_offset;
   tls_keys_->set_hosts(subsystem_.hosts, subsystem_.get_nqn());
   for (auto& [id, association] : associations_.get_associations()) association.handle_view_change();

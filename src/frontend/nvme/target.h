@@ -12,7 +12,7 @@ namespace pairstore::nvme {
 class Target final : public FrontEnd {
  public:
   Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port,
-         EventSink* events = nullptr);
+         PoolThreads& threads, size_t core_count, EventSink* events = nullptr);
 
   // Does nothing if the controller has no nvme_address.
   Status listen();
@@ -37,10 +37,8 @@ class Target final : public FrontEnd {
 
   void add_connection(std::unique_ptr<Stream> stream);
   [[nodiscard]] AnonymousConnections::CountsByAddress count_expected_connections() const;
-  void handle_command(Queue& queue, const Command& command, ByteSpan data);
-  void handle_fused_commands(Queue& queue, const Command& compare, const Command& write,
-                             ByteSpan data);
-  void pass_command(Queue& queue, const Command& command, ByteSpan data);
+  void handle_command(Queue& queue, IncomingCommand& incoming);
+  void pass_command(Queue& queue, IncomingCommand& incoming);
   void complete_setup_command(Queue& queue, const Command& command, const Response& response);
   void limit_anonymous_output(uint64_t added_bytes);
   void update_attachment(Queue& queue);
@@ -66,6 +64,7 @@ class Target final : public FrontEnd {
 
   Subsystem subsystem_;
   size_t controller_index_;
+  QueueGroups groups_;
   std::map<uint64_t, Queue> queues_;  // By connection ID.
   AssociationTable associations_;
   AnonymousConnections anonymous_connections_;

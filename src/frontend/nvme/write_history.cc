@@ -13,15 +13,21 @@ namespace {
 // Concurrent equal writes must not exhaust a host's retries, of which SPDK has three.
 constexpr size_t kMaxRefusalCount = 2;
 
-uint64_t compute_write_digest(const HostRequest& request, ByteSpan data) {
-  return uint64_t{compute_crc32c(view_struct_bytes(request))} << 32U |
-         (has_write_data(request.opcode) ? compute_data_checksum(SectorChecksum::kXxh3, data) : 0);
+uint64_t compute_write_digest(const HostRequest& request, ByteSpan data,
+                              std::optional<uint32_t> checksum) {
+  if (!checksum)
+    checksum = has_write_data(request.opcode) ? WriteHistory::compute_checksum(data) : 0;
+  return uint64_t{compute_crc32c(view_struct_bytes(request))} << 32U | *checksum;
 }
 
 }  // namespace
 
+uint32_t WriteHistory::compute_checksum(ByteSpan data) {
+  return compute_data_checksum(SectorChecksum::kXxh3, data);
+}
+
 bool WriteHistory::admit_command(QueueState& queue, std::span<const HostRequest> requests,
-                                 ByteSpan data) {
+                                 ByteSpan data, std::optional<uint32_t> checksum) {
   if (queue_count_ == 1) return true;
   // To send that many commands, the host must have received a completion from after probe_time.
   if (++queue.commands_since_probe > kMaxQueueSize) {
@@ -32,7 +38,7 @@ bool WriteHistory::admit_command(QueueState& queue, std::span<const HostRequest>
   uint64_t command_digest = 0;
   for (const HostRequest& request : requests) {
     if (!is_block_change(request.opcode)) return true;
-    writes.push_back({compute_write_digest(request, data), request.offset, request.length,
+    writes.push_back({compute_write_digest(request, data, checksum), request.offset, request.length,
                       request.volume_id, queue.index});
     command_digest += writes.back().digest;
   }

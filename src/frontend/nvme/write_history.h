@@ -38,9 +38,11 @@ class WriteHistory {
   QueueState add_queue() {
     return {.index = queue_count_++, .confirmed_time = time_, .probe_time = time_};
   }
-  // Records the requests of one command, or returns false if it may be late.
+  static uint32_t compute_checksum(ByteSpan data);
+  // Records the requests of one command, or returns false if it may be late. data is ignored if its
+  // checksum is given.
   [[nodiscard]] bool admit_command(QueueState& queue, std::span<const HostRequest> requests,
-                                   ByteSpan data);
+                                   ByteSpan data, std::optional<uint32_t> checksum = std::nullopt);
 
  private:
   struct Write {

@@ -147,6 +147,17 @@ uint64_t get_transfer_size(const Cdb& cdb) {
   return range.get_size() <= kMaxCommandDataSize ? range.get_size() : 0;
 }
 
+std::optional<HostRequest> find_single_write(const Command& command, size_t data_size) {
+  const CommandType* type = find_command_type(command.cdb);
+  if (type == nullptr || type->execute != write_sectors) return std::nullopt;
+  const SectorRange range = parse_range(command.cdb);
+  if (range.first > kMaxVolumeSize / kSectorSize || range.count > kMaxTransferSectorCount ||
+      range.get_size() != data_size || command.expected_size != data_size) {
+    return std::nullopt;
+  }
+  return range.make_request(HostOpcode::kWrite);
+}
+
 void read_sectors(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   const SectorRange range = parse_range(task.get_cdb());
   if (!admit_range(task, unit, range, kMaxCommandDataSize / kSectorSize)) return;
@@ -173,7 +184,7 @@ void write_sectors(Task& task, LogicalUnit& unit, ByteSpan data) {
   } else if (range.count == 0) {
     task.complete();
   } else if (range.count <= kMaxTransferSectorCount) {
-    task.submit_request(range.make_request(HostOpcode::kWrite), data.first(range.get_size()));
+    task.submit_write(range.make_request(HostOpcode::kWrite), data.first(range.get_size()));
   } else {
     submit_parts(task, {HostOpcode::kWrite, {range}, task.retain_data(copy_bytes(data))});
   }

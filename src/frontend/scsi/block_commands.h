@@ -7,6 +7,9 @@ namespace pairstore::scsi {
 
 // Returns the bytes that a valid read or write with this CDB transfers, and otherwise 0.
 uint64_t get_transfer_size(const Cdb& cdb);
+// If write_sectors() either refuses the command or passes all of its data_size bytes to one
+// request, returns that request without its volume ID. For any thread.
+std::optional<HostRequest> find_single_write(const Command& command, size_t data_size);
 
 void read_sectors(Task& task, LogicalUnit& unit, ByteSpan data);
 void write_sectors(Task& task, LogicalUnit& unit, ByteSpan data);

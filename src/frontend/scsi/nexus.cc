@@ -120,7 +120,7 @@ void Nexus::update_probe(LogicalUnit& unit, const CommandType& type) {
   }
 }
 
-void Nexus::execute_command(const Command& command, ByteSpan data) {
+void Nexus::execute_command(const Command& command, RequestPayload payload) {
   if (command.is_aborted) {
     transport_.send_response(command, {.status = StatusCode::kTaskAborted}, 0);
     return;
@@ -129,10 +129,15 @@ void Nexus::execute_command(const Command& command, ByteSpan data) {
   Task& task =
       tasks_.try_emplace(command.tag, *this, command, get_unit(command.lun_field).volume_id)
           .first->second;
+  const ByteSpan data = payload.get_bytes();
+  if (payload.get_prepared_write()) task.prepared_data_ = std::move(payload);
   const bool is_first = waiting_tasks_.empty();
   waiting_tasks_.push_back(&task);
   if (is_first && can_start(task)) {
     start_task(task, data);
+  } else if (task.prepared_data_) {
+    task.prepared_data_->retain();
+    task.charge_memory();
   } else {
     // get_command_bytes() does not cover data that a host sends with a read.
     task.retain_data(data.size() <= get_command_bytes(command) ? copy_bytes(data) : Bytes());
@@ -212,7 +217,8 @@ void Nexus::run_tasks() {
   }
   while (!waiting_tasks_.empty() && can_start(*waiting_tasks_.front())) {
     Task& task = *waiting_tasks_.front();
-    start_task(task, std::exchange(task.data_, {}));
+    const Bytes data = std::exchange(task.data_, {});
+    start_task(task, task.prepared_data_ ? task.prepared_data_->get_bytes() : data);
     transport_.get_account().update_output();
   }
 }

@@ -30,7 +30,7 @@ class Transport {
   [[nodiscard]] virtual bool can_submit() const = 0;
   // As PoolSession::submit_request(). Fails with kNotOwner unless can_submit(), but relays the
   // requests of persistent reservations to the owner.
-  virtual void submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
+  virtual void submit_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,
                               PoolSession::ReplyCallback on_reply) = 0;
   // The requests that have not started fail with kCancelled.
   virtual void cancel_requests() = 0;
@@ -56,8 +56,9 @@ class Nexus {
 
   // Returns true if the set of LUNs has changed since an earlier call.
   bool set_volumes(const MappedVolumes& volumes);
-  // Requires that no task has the command's tag. data is valid until the call returns.
-  void execute_command(const Command& command, ByteSpan data);
+  // Requires that no task has the command's tag. payload may be borrowed, and may be a
+  // PreparedWrite only for the request of find_single_write().
+  void execute_command(const Command& command, RequestPayload payload);
   // Lets waiting tasks proceed, from the event loop.
   void schedule_tasks() { timer_->start(Duration::zero()); }
 

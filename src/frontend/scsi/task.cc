@@ -47,11 +47,16 @@ void Task::complete_after_confirmation(const DataBuilder& data, uint64_t allocat
       });
 }
 
-void Task::submit_request(HostRequest request, ByteSpan payload) {
-  nexus_.transport_.submit_request(
-      command_.tag, address_request(request), payload, [this](const Result<ByteSpan>& result) {
-        result ? complete({.data = *result}) : handle_error(result.error());
-      });
+void Task::submit_request(HostRequest request, RequestPayload payload) {
+  nexus_.transport_.submit_request(command_.tag, address_request(request), std::move(payload),
+                                   [this](const Result<ByteSpan>& result) {
+                                     result ? complete({.data = *result})
+                                            : handle_error(result.error());
+                                   });
+}
+
+void Task::submit_write(HostRequest request, ByteSpan data) {
+  submit_request(request, prepared_data_ ? std::move(*prepared_data_) : data);
 }
 
 void Task::submit_step(HostRequest request, ByteSpan payload, Callback<ByteSpan> on_success) {

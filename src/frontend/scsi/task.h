@@ -7,6 +7,7 @@
 #include "frontend/buffer_lease.h"
 #include "frontend/scsi/path_probe.h"
 #include "frontend/scsi/scsi_protocol.h"
+#include "pool/requests/request_payload.h"
 
 namespace pairstore::scsi {
 
@@ -67,7 +68,9 @@ class Task {
   void complete_after_confirmation(const DataBuilder& data, uint64_t allocation_length);
 
   // Sends request for the task's volume to the pool. Its reply becomes the task's data.
-  void submit_request(HostRequest request, ByteSpan payload = {});
+  void submit_request(HostRequest request, RequestPayload payload = {});
+  // The same for a kWrite of the handler's data. That is ciphertext if a thread has prepared it.
+  void submit_write(HostRequest request, ByteSpan data);
   // The same, but on success the event loop calls on_success, which must continue the task.
   void submit_step(HostRequest request, ByteSpan payload, Callback<ByteSpan> on_success);
   // The same, but on_result also gets every error other than kNotOwner.
@@ -99,6 +102,7 @@ class Task {
   uint64_t charged_bytes_ = 0;
   std::optional<BufferLease> lease_;
   Bytes data_;
+  std::optional<RequestPayload> prepared_data_;
   Callback<> continuation_;
 };
 

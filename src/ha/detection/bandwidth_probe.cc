@@ -22,12 +22,12 @@ Task<bool> probe_shelf_bandwidth(Clock& clock, ShelfClients& shelves,
   const absl::Cleanup decrement_count = [&running_probe_count] { --running_probe_count; };
   const Bytes padding(kPaddingSize);
   // Shared, because replies can arrive after the probe.
-  const auto reply_counts = std::make_shared<std::array<size_t, kShelfCount>>();
-  std::bitset<kShelfCount> passing_shelves;
+  const auto reply_counts = std::make_shared<std::array<size_t, kQuorumShelfCount>>();
+  std::bitset<kQuorumShelfCount> passing_shelves;
   passing_shelves.set();
   for (size_t round = 0; round < kRoundCount; ++round) {
     const ByteSpan payload = ByteSpan(padding).first(kPaddingSize / running_probe_count);
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       if (round - (*reply_counts)[index] >= kMaxPendingRoundCount) passing_shelves.reset(index);
       if (!passing_shelves[index]) continue;
       shelves[index]->send_request({.disk_index = kLogDiskIndex, .opcode = ShelfOpcode::kKeepalive},

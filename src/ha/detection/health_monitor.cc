@@ -10,6 +10,10 @@ using std::chrono::seconds;
 
 // A network that carries this much is loaded rather than impaired. The probe sends twice as much.
 constexpr uint64_t kLoadedBytesPerSecond = 15 * kMiB;
+// A controller with less traffic is not worth a probe of its speed.
+constexpr uint64_t kMinComparedBytesPerSecond = kMiB;
+// Pacing holds the ring at a quarter with large writes, and at three quarters with small ones.
+constexpr uint64_t kPacedRingDivisor = 5;
 // Fewer hosts may have saturated their own links.
 constexpr uint32_t kMinLossyHostCount = 3;
 constexpr Duration kPartnerStatusLifetime = seconds(3);
@@ -58,6 +62,11 @@ std::optional<std::string> find_degradation(const proto::ControllerHealth& healt
   return fmt::format("its network loses or delays packets to {}", peers);
 }
 
+std::string describe_paths(const proto::PathSummary& paths) {
+  return fmt::format("{} active, {} degraded, {} lossy, {} stalling", paths.active_count(),
+                     paths.degraded_count(), paths.lossy_count(), paths.stalling_count());
+}
+
 // True if load delays all of a controller's traffic, which may include that of the pair link.
 bool is_congested(const proto::ControllerHealth& health) {
   return health.is_network_loaded() && health.shelf_paths().unsound_count() >= kShelfMajority;
@@ -78,7 +87,33 @@ HealthMonitor::HealthMonitor(Dependencies dependencies)
       network_impairment_(kMaxNetworkHoldFactor),
       mirror_impairment_(kMaxMirrorHoldFactor),
       next_probe_time_(node_.runtime.get_time()),
-      tick_timer_(node_.runtime, kPathSampleInterval, [this] { handle_tick(); }) {}
+      tick_timer_(node_.runtime, kPathSampleInterval, [this] { handle_tick(); }) {
+  // Without journal.sync, a pool that has given up its mirror goes offline with its owner.
+  const Settings& settings = node_.pool.get_settings();
+  if (!settings.detection.compare_speed || !settings.journal.sync) return;
+  speed_monitor_.emplace(SpeedMonitor::Dependencies{
+      .runtime = node_.runtime,
+      .pool = node_.pool,
+      .partner_name = get_partner_name(),
+      .partner = node_.partner,
+      .logger = node_.logger,
+      .shared = node_.speed,
+      .has_traffic =
+          [this] {
+            return traffic_.get_peak_bytes_per_second(TrafficMeter::Scope::kBoth) >=
+                   kMinComparedBytesPerSecond;
+          },
+      .is_network_impaired = [this] { return network_impairment_.is_active(); },
+      .get_head_offset = [this] { return node_.journal.get_ring().get_head().offset; },
+      // With local logs, a slow path to the shelves delays only the checkpoints.
+      .are_writes_waiting =
+          [this](uint64_t offset) {
+            const JournalRing& ring = node_.journal.get_ring();
+            return node_.is_uncommitted(offset) ||
+                   (node_.is_owner() &&
+                    ring.get_used_bytes() > ring.get_capacity() / kPacedRingDivisor);
+          }});
+}
 
 proto::ControllerHealth HealthMonitor::describe_health() const {
   proto::ControllerHealth health;
@@ -89,6 +124,9 @@ proto::ControllerHealth HealthMonitor::describe_health() const {
   health.set_network_impairment(network_impairment_.get_description());
   health.set_mirror_impairment(mirror_impairment_.get_description());
   health.set_journal_failure(journal_failure_);
+  if (speed_monitor_ && speed_monitor_->find_report() != nullptr) {
+    *health.mutable_speed() = *speed_monitor_->find_report();
+  }
   return health;
 }
 
@@ -115,16 +153,21 @@ std::string HealthMonitor::describe_mirror_failure() const {
 }
 
 std::string HealthMonitor::describe_slow_mirror() const {
-  return mirror_impairment_.get_description();
+  const std::string verdict = node_.speed->get_verdict();
+  return verdict.empty() ? mirror_impairment_.get_description() : verdict;
 }
 
 std::optional<std::string> HealthMonitor::take_takeover_reason(Epoch epoch) {
-  if (!has_passed_probe()) return std::nullopt;
+  const std::string verdict = node_.speed->get_verdict();
+  if (!has_passed_probe() && verdict.empty()) return std::nullopt;
   // The owner withdraws it while a host connects, and while the link heartbeats are late.
   const bool has_recent_host_confirmation =
       host_confirmation_time_ &&
       node_.runtime.get_time() - *host_confirmation_time_ < kPartnerStatusLifetime;
-  std::optional<std::string> reason = find_owner_degradation();
+  const bool can_replace_slow_owner = !verdict.empty() && journal_failure_.empty() &&
+                                      partner_status_ &&
+                                      partner_status_->role() == proto::PeerStatus::ROLE_SERVING;
+  std::optional<std::string> reason = can_replace_slow_owner ? verdict : find_owner_degradation();
   if (!reason || !partner_status_ || partner_status_->record_epoch() != epoch ||
       !has_recent_host_confirmation) {
     return std::nullopt;
@@ -135,7 +178,9 @@ std::optional<std::string> HealthMonitor::take_takeover_reason(Epoch epoch) {
 
 void HealthMonitor::handle_tick() {
   meter_.add_samples(node_.runtime.sample_connections());
-  traffic_.add_samples(node_.runtime.sample_process_traffic());
+  const ProbeTraffic& probes = node_.speed->probe_traffic;
+  traffic_.add_samples(node_.runtime.sample_process_traffic(),
+                       {.sent_bytes = probes.sent_bytes, .received_bytes = probes.received_bytes});
   update_partner_health();
   check_journal();
   check_network();
@@ -178,13 +223,17 @@ void HealthMonitor::check_network() {
   const proto::ControllerHealth health = describe_health();
   const proto::ControllerHealth& partner_health =
       partner_status_ ? partner_status_->health() : proto::ControllerHealth::default_instance();
-  if (find_degradation(health, {})) degradation_time_ = now;
+  if (find_degradation(health, {}) || node_.speed->is_found_slow) degradation_time_ = now;
   const std::optional<std::string> degradation = find_degradation(health, partner_health);
   // Without the partner's view, the cause could be a part of the network that both share.
   if (degradation && (partner_status_ || network_impairment_.is_active())) {
     if (network_impairment_.record_symptom(*degradation, now)) {
       record_probe("health.network_impaired");
       node_.logger.log_warning("this controller is impaired: {}", *degradation);
+      node_.logger.make_event_logger("").log_info(
+          "paths to shelves: {}; to hosts: {}; peak traffic: {} MiB/s",
+          describe_paths(health.shelf_paths()), describe_paths(health.host_paths()),
+          traffic_.get_peak_bytes_per_second(TrafficMeter::Scope::kMainNetwork) / kMiB);
     }
   } else if (network_impairment_.can_end(now) &&
              has_recovered(health.shelf_paths(), partner_health.shelf_paths()) &&

@@ -5,6 +5,7 @@
 #include "ha/detection/impairment.h"
 #include "ha/detection/partner_monitor.h"
 #include "ha/detection/path_meter.h"
+#include "ha/detection/speed_monitor.h"
 #include "ha/detection/traffic_meter.h"
 #include "journal/journal_region.h"
 #include "runtime/condition.h"
@@ -29,6 +30,9 @@ class HealthMonitor {
     std::function<bool()> is_in_sync;  // Of an owner.
     // True if only the mirror keeps the records up to the offset from being committed.
     std::function<bool(uint64_t)> is_waiting_for_mirror;
+    // True if this controller serves the pool, and has not committed the records before the offset.
+    std::function<bool(uint64_t)> is_uncommitted;
+    std::shared_ptr<SharedSpeedState> speed;
     // See probe_shelf_bandwidth().
     std::shared_ptr<std::atomic<size_t>> running_probe_count;
   };
@@ -51,6 +55,9 @@ class HealthMonitor {
   // Return why an owner must not, or had better not, use the mirror, or an empty string.
   [[nodiscard]] std::string describe_mirror_failure() const;
   [[nodiscard]] std::string describe_slow_mirror() const;
+  [[nodiscard]] bool is_resync_deferred() const {
+    return speed_monitor_ && speed_monitor_->is_partner_unproven();
+  }
   // Returns why this standby would serve the pool faster than its running owner, once per probe.
   [[nodiscard]] std::optional<std::string> take_takeover_reason(Epoch epoch);
 
@@ -95,6 +102,7 @@ class HealthMonitor {
   TimePoint next_probe_time_;
   std::optional<TimePoint> probe_retry_time_;
   Task<> probe_task_;
+  std::optional<SpeedMonitor> speed_monitor_;  // With detection.compare_speed.
   PeriodicTimer tick_timer_;
 };
 

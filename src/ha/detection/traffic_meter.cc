@@ -24,7 +24,8 @@ TrafficMeter::TrafficMeter(const PairConfig& pair) {
   }
 }
 
-void TrafficMeter::add_samples(std::span<const TrafficSample> samples) {
+void TrafficMeter::add_samples(std::span<const TrafficSample> samples,
+                               const TrafficSample& probe_bytes) {
   if (history_.size() == kTrafficHistorySize) history_.pop_front();
   Totals& totals = history_.emplace_back();
   for (const TrafficSample& sample : samples) {
@@ -34,6 +35,11 @@ void TrafficMeter::add_samples(std::span<const TrafficSample> samples) {
       sent_bytes += sample.sent_bytes;
       received_bytes += sample.received_bytes;
     }
+  }
+  for (const Scope scope : {Scope::kMainNetwork, Scope::kBoth}) {
+    auto& [sent_bytes, received_bytes] = totals[std::to_underlying(scope)];
+    sent_bytes = get_increase(probe_bytes.sent_bytes, sent_bytes);
+    received_bytes = get_increase(probe_bytes.received_bytes, received_bytes);
   }
 }
 

@@ -17,8 +17,8 @@ class TrafficMeter {
 
   explicit TrafficMeter(const PairConfig& pair);
 
-  // Call every kPathSampleInterval.
-  void add_samples(std::span<const TrafficSample> samples);
+  // Call every kPathSampleInterval. probe_bytes is the part of samples that is no load.
+  void add_samples(std::span<const TrafficSample> samples, const TrafficSample& probe_bytes = {});
 
   // Returns the most bytes that one direction has carried in any second of the last three.
   [[nodiscard]] uint64_t get_peak_bytes_per_second(Scope scope) const;

@@ -16,6 +16,13 @@ proto::Reservation assign_next_epoch(proto::Reservation reservation, const NodeC
   return reservation;
 }
 
+// An earlier release would ignore id_offset, or be a mirror without the data shelves.
+FeatureLevel get_initial_feature_level(const PoolLocator& pool) {
+  if (pool.get_pair().has_devices()) return get_required_level(Feature::kUnequalDisks);
+  return get_required_level(pool.get_shelf_count() > kQuorumShelfCount ? Feature::kDataShelves
+                                                                       : Feature::kIdOffset);
+}
+
 bool is_same_shelf_session(const std::optional<proto::ShelfState>& first,
                            const std::optional<proto::ShelfState>& second) {
   return first && second && first->session_token() == second->session_token();
@@ -23,7 +30,7 @@ bool is_same_shelf_session(const std::optional<proto::ShelfState>& first,
 
 ShelfStates list_reserved_states(const ShelfReservation& reservation) {
   ShelfStates states;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     states[index] = reservation.get_shelf_state(index);
   }
   return states;
@@ -53,7 +60,7 @@ Status check_elected_history(const MailboxQuorum& quorum, const ShelfStates& sta
       !is_commit_missing(quorum.record, last_commit)) {
     return {};
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& state = states[index];
     if (state && quorum.voters[index] && quorum.voters.count() == kShelfMajority &&
         is_of_other_history(quorum.record, make_shelf_receipt(index, *state))) {
@@ -68,7 +75,7 @@ Status check_elected_history(const MailboxQuorum& quorum, const ShelfStates& sta
 
 }  // namespace
 
-uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
+uint64_t get_majority_value(std::array<uint64_t, kQuorumShelfCount> values) {
   std::ranges::sort(values, std::greater());
   return values[kShelfMajority - 1];
 }
@@ -130,7 +137,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   record_ = std::move(quorum->record);
   if (record_.epoch() == 0) {
     record_.set_id_offset(node_.creation_id_offset.value_or(0));
-    record_.set_feature_level(kThirdFeatureLevel);  // An earlier release would ignore id_offset.
+    record_.set_feature_level(get_initial_feature_level(pool_));
   }
   adopted_version_ = get_record_version(record_);
   adopted_commit_ = make_shelf_receipt(0, record_);
@@ -140,8 +147,8 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
     // A recreated pool repeats NSIDs and LUNs, so the hosts of its predecessor must not reconnect.
     record_.set_target_uuid(derive_legacy_uuid(pool_, record_.id_offset()).to_bytes());
   }
-  record_.mutable_log_disk_ids()->Resize(kShelfCount, 0);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  record_.mutable_log_disk_ids()->Resize(kQuorumShelfCount, 0);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (record_.epoch() == 0) record_log_disk_id(index);
     if (const auto& state = reservation_.get_shelf_state(index)) {
       const proto::MailboxRecord record = decode_mailbox_record(*state);
@@ -150,7 +157,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
     }
   }
   journal_.save_header();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (quorum->voters[index] &&
         is_same_shelf_session(states[index], reservation_.get_shelf_state(index))) {
       reservation_.grant_vote(index);
@@ -163,7 +170,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
 // True if a connected shelf that is known to hold a newer record has not been reserved yet.
 bool Mailbox::is_newer_record_pending(const proto::MailboxRecord& record) const {
   if (is_mutation_enabled("newer-record-wait")) return false;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (reservation_.is_reserve_pending(index) &&
         journal_.get_shelf_versions()[index] > get_record_version(record)) {
       return true;
@@ -175,13 +182,13 @@ bool Mailbox::is_newer_record_pending(const proto::MailboxRecord& record) const 
 // The reserve replies arrived at different times, and the first shelf may since have lost its disks
 // and been repaired by the former owner. Two reservations that held at one instant prevent that: a
 // repair needs both other shelves.
-Task<Status> Mailbox::confirm_reservations(std::bitset<kShelfCount> voters) {
+Task<Status> Mailbox::confirm_reservations(std::bitset<kQuorumShelfCount> voters) {
   struct Counters {
     size_t reply_count = 0;
     size_t confirmation_count = 0;
   };
   const auto counters = std::make_shared<Counters>();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (!voters[index]) continue;
     reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckReservation}, {},
                               [this, counters](const Result<ByteSpan>& reply) {
@@ -202,22 +209,29 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
   change(record_);
   record_.set_epoch(reservation_.get_epoch());
   record_.set_version(record_.version() + 1);
-  *record_.mutable_shelf_versions() = encode_shelf_versions(journal_.get_shelf_versions());
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     auto& repair = repairs_[index];
     // A boundary of this epoch was appended after recovery had found the journal's true end.
     if (repair && !repair->record_version && record_.checkpoint().epoch() == record_.epoch() &&
         record_.checkpoint().offset() > repair->journal_offset) {
       repair->record_version = record_.version();
       record_log_disk_id(index);
+      if (!reservation_.is_voting(index)) revoke_earlier_voters(index);
     }
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    reservation_.set_identity(index, make_shelf_identity(record_, index));
-  }
+  *record_.mutable_shelf_versions() = encode_shelf_versions(journal_.get_shelf_versions());
+  set_shelf_identities(node_.shelves, record_);
   record_.SerializeToString(&encoded_record_);
   writes_.latest = record_.version();
   send_broadcast(writes_);
+}
+
+// The shelf may be a new machine, while a controller with an older cluster file still reaches the
+// previous one. The new shelf votes only once both other shelves store this record, so every later
+// majority learns from one of them that the previous machine is outdated (spec/voter_change.pml).
+void Mailbox::revoke_earlier_voters(size_t shelf_index) {
+  RecordVersion& known_version = journal_.get_shelf_versions()[shelf_index];
+  known_version = std::max(known_version, get_record_version(record_));
 }
 
 void Mailbox::replace_record(proto::MailboxRecord record) {
@@ -233,7 +247,7 @@ Task<> Mailbox::wait_until_durable() {
 
 Task<> Mailbox::wait_until_majority_answers() {
   while (true) {
-    const Status status = co_await confirm_reservations(std::bitset<kShelfCount>().set());
+    const Status status = co_await confirm_reservations(std::bitset<kQuorumShelfCount>().set());
     if (status) co_return;
     co_await condition_.wait(pool_.get_settings().detection.heartbeat_interval);
   }
@@ -250,8 +264,31 @@ void Mailbox::start_check(uint64_t check_id) {
   send_broadcast(checks_);
 }
 
+// A data shelf has no record that would show a later epoch, or a later state of this controller.
+// If a voting majority still accepts this epoch after the shelf has been reserved, neither has used
+// it.
+Task<> Mailbox::admit_data_shelf(size_t shelf_index) {
+  while (reservation_.get_held_state(shelf_index)) {
+    std::bitset<kQuorumShelfCount> voters;
+    for (size_t index = 0; index < kQuorumShelfCount; ++index)
+      voters[index] = reservation_.is_voting(index);
+    if (voters.count() < kShelfMajority) {
+      co_await condition_.wait();
+      continue;
+    }
+    const Status status = co_await confirm_reservations(voters);
+    if (!status) {
+      co_await sleep_for(runtime_, pool_.get_settings().detection.heartbeat_interval);
+    } else if (reservation_.get_held_state(shelf_index)) {
+      reservation_.admit_session(shelf_index);
+    }
+  }
+}
+
 void Mailbox::handle_held_session(size_t shelf_index) {
-  if (adopted_version_) {
+  if (shelf_index >= kQuorumShelfCount) {
+    data_shelf_admissions_[shelf_index] = admit_data_shelf(shelf_index);
+  } else if (adopted_version_) {
     revert_detector_.verify_session(shelf_index);
   } else {
     reservation_.admit_session(shelf_index);
@@ -261,6 +298,10 @@ void Mailbox::handle_held_session(size_t shelf_index) {
 void Mailbox::handle_shelf_change(size_t shelf_index) {
   condition_.notify_all();
   if (!adopted_version_) return;
+  if (shelf_index >= kQuorumShelfCount) {
+    callbacks_.on_shelf_change(shelf_index);
+    return;
+  }
   repairs_[shelf_index].reset();
   const auto& state = reservation_.get_shelf_state(shelf_index);
   if (state && !reservation_.is_voting(shelf_index)) {
@@ -317,7 +358,7 @@ void Mailbox::record_log_disk_id(size_t shelf_index) {
 }
 
 void Mailbox::send_broadcast(Broadcast& broadcast) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (broadcast.acknowledged[index] < broadcast.latest) send_broadcast_request(broadcast, index);
   }
 }
@@ -364,7 +405,7 @@ void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, u
 }
 
 void Mailbox::grant_votes_to_repaired_shelves() {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& repair = repairs_[index];
     if (!repair || !repair->record_version || writes_.confirmed < repair->record_version) continue;
     record_probe("mailbox.repair_finished");
@@ -376,9 +417,12 @@ void Mailbox::grant_votes_to_repaired_shelves() {
 
 // A shelf announces a change of its disks by revoking the session token. One that does not vote
 // gets no heartbeat that would show this, and its repair may be waiting for those disks.
-void Mailbox::check_repairing_sessions() {
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (!repairs_[index] || is_session_check_pending_[index]) continue;
+void Mailbox::check_nonvoting_sessions() {
+  for (size_t index = 0; index < reservation_.get_shelf_count(); ++index) {
+    const bool is_nonvoting = index < kQuorumShelfCount
+                                  ? is_repairing(index)
+                                  : reservation_.get_shelf_state(index).has_value();
+    if (!is_nonvoting || is_session_check_pending_[index]) continue;
     is_session_check_pending_.set(index);
     reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckSession}, {},
                               [this, index](const Result<ByteSpan>& /*reply*/) {
@@ -389,12 +433,12 @@ void Mailbox::check_repairing_sessions() {
 
 void Mailbox::send_heartbeat() {
   // No shelf votes before the adoption, which can wait for the slowest one.
-  for (size_t index = 0; index < kShelfCount && !adopted_version_; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount && !adopted_version_; ++index) {
     reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckReservation}, {},
                               [](const Result<ByteSpan>& /*reply*/) {});
   }
-  check_repairing_sessions();
-  for (size_t index = 0; index < kShelfCount; ++index) send_broadcast_request(checks_, index);
+  check_nonvoting_sessions();
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) send_broadcast_request(checks_, index);
 }
 
 }  // namespace pairstore

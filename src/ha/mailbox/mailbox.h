@@ -10,7 +10,7 @@
 namespace pairstore {
 
 // Returns the highest value that a majority of the shelves has reached.
-uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values);
+uint64_t get_majority_value(std::array<uint64_t, kQuorumShelfCount> values);
 
 // A pool's mailbox as held under one epoch: the proposer of single-register Paxos. It also sends
 // the mailbox heartbeat, and returns repaired shelves to the vote.
@@ -40,6 +40,9 @@ class Mailbox {
   // Waits until the record, as of this call, or a later one has a majority.
   Task<> wait_until_durable();
   [[nodiscard]] bool is_durable(uint64_t version) const { return writes_.confirmed >= version; }
+  [[nodiscard]] bool is_on_every_shelf(uint64_t version) const {
+    return std::ranges::min(writes_.acknowledged) >= version;
+  }
   // Resumes once two shelves have answered a request that was sent after this call.
   Task<> wait_until_majority_answers();
 
@@ -49,7 +52,7 @@ class Mailbox {
 
   // True if the shelf or its log disk has lost writes, and waits for a checkpoint.
   [[nodiscard]] bool is_repairing(size_t shelf_index) const {
-    return repairs_[shelf_index].has_value();
+    return shelf_index < kQuorumShelfCount && repairs_[shelf_index].has_value();
   }
   // True if the shelf could be one of only two: it votes, has stored a record since its last
   // repair, and has a working log disk.
@@ -61,23 +64,25 @@ class Mailbox {
   struct Broadcast {
     uint64_t latest = 0;
     uint64_t confirmed = 0;
-    std::array<uint64_t, kShelfCount> acknowledged{};
-    std::bitset<kShelfCount> is_pending;
+    std::array<uint64_t, kQuorumShelfCount> acknowledged{};
+    std::bitset<kQuorumShelfCount> is_pending;
   };
 
   [[nodiscard]] bool is_newer_record_pending(const proto::MailboxRecord& record) const;
-  Task<Status> confirm_reservations(std::bitset<kShelfCount> voters);
+  Task<Status> confirm_reservations(std::bitset<kQuorumShelfCount> voters);
   void handle_held_session(size_t shelf_index);
+  Task<> admit_data_shelf(size_t shelf_index);
   void handle_shelf_change(size_t shelf_index);
   [[nodiscard]] bool can_vote(size_t shelf_index, const proto::ShelfState& state) const;
   Status evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
+  void revoke_earlier_voters(size_t shelf_index);
   void record_log_disk_id(size_t shelf_index);
   void send_broadcast(Broadcast& broadcast);
   void send_broadcast_request(Broadcast& broadcast, size_t shelf_index);
   void handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number);
   void grant_votes_to_repaired_shelves();
   void send_heartbeat();
-  void check_repairing_sessions();
+  void check_nonvoting_sessions();
 
   const NodeContext& node_;
   Runtime& runtime_;
@@ -98,14 +103,16 @@ class Mailbox {
     uint64_t journal_offset;
     std::optional<uint64_t> record_version;  // The first record with such a checkpoint.
   };
-  std::array<std::optional<Repair>, kShelfCount> repairs_;
-  std::array<uint64_t, kShelfCount> repair_versions_{};  // Of each shelf's last finished repair.
-  std::bitset<kShelfCount> is_session_check_pending_;
+  std::array<std::optional<Repair>, kQuorumShelfCount> repairs_;
+  std::array<uint64_t, kQuorumShelfCount>
+      repair_versions_{};  // Of each shelf's last finished repair.
+  std::bitset<kMaxShelfCount> is_session_check_pending_;
 
   Condition condition_;
   ShelfReservation reservation_;
   RevertDetector revert_detector_;
   PeriodicTimer heartbeat_timer_;
+  std::array<Task<>, kMaxShelfCount> data_shelf_admissions_;
 };
 
 }  // namespace pairstore

@@ -6,6 +6,7 @@
 #include "config/topology.h"
 #include "ha/recovery/missing_commit.h"
 #include "protocol/frame.h"
+#include "store/stripes/array_state.h"
 
 namespace pairstore {
 namespace {
@@ -24,9 +25,10 @@ proto::MailboxRecord make_initial_record(const PoolLocator& pool) {
 }
 
 std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& states,
-                                    const PoolIdentity& identity, std::bitset<kShelfCount> voters) {
+                                    const PoolIdentity& identity,
+                                    std::bitset<kQuorumShelfCount> voters) {
   std::string description;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (voters[index]) continue;
     std::string cause = states[index] ? "empty or rolled back" : "unreachable";
     if (const Status& status = identity.shelf_statuses[index]; !status) {
@@ -69,7 +71,7 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
                       record.home_owner(), record.journal_capacity_bytes(), get_home_owner(pool),
                       get_journal_capacity(pool));
   }
-  return {};
+  return stripes::check_shelves_listed(stripes::extract_array_state(record.store_root()), pool);
 }
 
 bool is_outvoted_history(const proto::MailboxRecord& record, const ShelfStates& states) {
@@ -88,10 +90,10 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
                       journal_pool_uuid.to_text(),
                       format_uuid_field(identity.record_pool_uuid.to_bytes()));
   }
-  std::bitset<kShelfCount> members;
+  std::bitset<kQuorumShelfCount> members;
   MailboxQuorum quorum{.record = make_initial_record(pool)};
   ShelfVersions held_versions;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& state = states[index];
     if (!state || !identity.shelf_statuses[index]) continue;
     proto::MailboxRecord record = decode_mailbox_record(*state);
@@ -106,7 +108,7 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
   // three answer and none is known to have lost anything.
   const bool is_new_pool =
       members.all() && held_versions == known_versions && quorum.record.committed().lsn() == 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const bool is_rolled_back = held_versions[index] < known_versions[index];
     if (members[index] && is_rolled_back) record_probe("mailbox.shelf_lost_writes");
     quorum.voters[index] = is_new_pool || (held_versions[index].version != 0 && !is_rolled_back);

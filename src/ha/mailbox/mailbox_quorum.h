@@ -16,7 +16,7 @@ inline constexpr uint32_t kMailboxFormatVersion = 2;
 struct MailboxQuorum {
   // The newest record. For a pool that has never been served, its initial record, with epoch 0.
   proto::MailboxRecord record;
-  std::bitset<kShelfCount> voters;
+  std::bitset<kQuorumShelfCount> voters;
 };
 
 inline RecordVersion get_record_version(const proto::MailboxRecord& record) {

@@ -20,11 +20,13 @@ MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients
       shelves_(shelves),
       known_versions_(known_versions),
       journal_(journal),
+      data_shelves_(shelves),
       reply_condition_(clock) {}
 
 std::shared_ptr<MailboxReader::ReadRound> MailboxReader::send_inspect_requests() {
+  data_shelves_.send_inspect_requests();
   auto round = std::make_shared<ReadRound>();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     ShelfClient& shelf = *shelves_[index];
     if ((!shelf.is_connected() && !shelf.is_starting()) ||
         views_[index].pending_count >= kMaxPendingCount) {
@@ -68,9 +70,7 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
     if (quorum && (round->pending_count == 0 ||
                    (origin == JournalOrigin::kSamePool && !is_history_disputed(quorum->record)))) {
       proto::MailboxRecord record = find_newest_record(std::move(quorum->record));
-      for (size_t index = 0; index < kShelfCount; ++index) {
-        shelves_[index]->set_identity(make_shelf_identity(record, index));
-      }
+      set_shelf_identities(shelves_, record);
       if (origin == JournalOrigin::kSamePool) {
         is_journal_identified_ = true;
         assign_missing_journal_pool_uuid(round->states);
@@ -138,7 +138,7 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
   const bool is_trusted = identity.is_confirmed &&
                           !is_foreign_journal(identity, get_journal_pool_uuid()) &&
                           identify_journal(replies_) == JournalOrigin::kSamePool;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (const Status& status = identity.shelf_statuses[index]; !status) {
       shelves_[index]->record_refusal(status.error());
       update_view(index, std::nullopt);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/task.h"
+#include "ha/mailbox/data_shelves.h"
 #include "ha/mailbox/mailbox_quorum.h"
 #include "runtime/condition.h"
 #include "shelf/client/shelf_client.h"
@@ -28,7 +29,8 @@ class MailboxReader {
   [[nodiscard]] bool has_seen_heartbeat(const proto::MailboxRecord& record) const;
   // The last reply of the shelf, or nullopt if the last request failed or the shelf is refused.
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
-    return views_[shelf_index].state;
+    return shelf_index < kQuorumShelfCount ? views_[shelf_index].state
+                                           : data_shelves_.get_state(shelf_index);
   }
 
  private:
@@ -66,7 +68,8 @@ class MailboxReader {
   JournalRegion* journal_;
   bool is_journal_identified_ = false;
   ShelfStates replies_;  // Including those of refused shelves.
-  std::array<ShelfView, kShelfCount> views_;
+  std::array<ShelfView, kQuorumShelfCount> views_;
+  DataShelfInspector data_shelves_;
   Condition reply_condition_;
 };
 

@@ -57,7 +57,7 @@ PoolIdentity identify_pool(const ShelfStates& states, const Uuid& journal_pool_u
     best.newest_record.Clear();
     best.newest_record.set_pool_uuid(journal_pool_uuid.to_bytes());
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& state = states[index];
     if (!state) continue;
     Status& status = identity.shelf_statuses[index];
@@ -101,22 +101,32 @@ proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, siz
   identity.mutable_membership()->set_pool_uuid(record.pool_uuid());
   identity.mutable_membership()->set_cluster_uuid(record.cluster_uuid());
   identity.mutable_membership()->set_shelf_index(static_cast<uint32_t>(shelf_index));
-  // Both lists alternate between the shelves.
-  const auto add_disk = [&identity](size_t list_index, uint64_t disk_id) {
+  const auto add_disk = [&identity](size_t disk_shelf_index, uint32_t disk_index,
+                                    uint64_t disk_id) {
     if (disk_id == 0) return;
     proto::ShelfIdentity::KnownDisk& disk = *identity.add_known_disks();
     disk.set_disk_id(disk_id);
-    disk.set_shelf_index(static_cast<uint32_t>(list_index % kShelfCount));
+    disk.set_shelf_index(static_cast<uint32_t>(disk_shelf_index));
+    disk.set_disk_index(disk_index);
   };
   for (int index = 0; index < record.log_disk_ids_size(); ++index) {
-    add_disk(index, record.log_disk_ids(index));
+    add_disk(index, kLogDiskIndex, record.log_disk_ids(index));
   }
   const stripes::ArrayState array_state = stripes::extract_array_state(record.store_root());
-  for (size_t index = 0; index < array_state.disks.size(); ++index) {
-    add_disk(index, array_state.disks[index].disk_id);
+  for (const stripes::StoredDisk& disk : array_state.disks) {
+    add_disk(disk.address.shelf_index, kFirstDataDiskIndex + disk.address.slot_index,
+             disk.record.disk_id);
   }
   identity.set_data_disk_size_bytes(array_state.geometry.get_disk_size());
   return identity;
+}
+
+void set_shelf_identities(const ShelfClients& shelves, const proto::MailboxRecord& record) {
+  proto::ShelfIdentity identity = make_shelf_identity(record, 0);
+  for (size_t index = 0; index < shelves.size(); ++index) {
+    identity.mutable_membership()->set_shelf_index(static_cast<uint32_t>(index));
+    shelves[index]->set_identity(identity);
+  }
 }
 
 }  // namespace pairstore

@@ -5,16 +5,17 @@
 
 #include "base/types.h"
 #include "base/uuid.h"
+#include "shelf/client/shelf_client.h"
 #include "shelf/shelf_identity.h"
 
 namespace pairstore {
 
-// By shelf: its reply, or nullopt if it has not answered.
-using ShelfStates = std::array<std::optional<proto::ShelfState>, kShelfCount>;
+// By quorum shelf: its reply, or nullopt if it has not answered.
+using ShelfStates = std::array<std::optional<proto::ShelfState>, kQuorumShelfCount>;
 
 struct PoolIdentity {
   // By shelf: an error if it has answered, and its disks are not the pool's disks of that index.
-  std::array<Status, kShelfCount> shelf_statuses;
+  std::array<Status, kQuorumShelfCount> shelf_statuses;
   // Two shelves, or one shelf and the journal, agree on the pool.
   bool is_confirmed = false;
   // From the labels of those shelves. Nil if they have none yet.
@@ -40,5 +41,7 @@ JournalOrigin find_journal_origin(const ShelfStates& states, uint64_t journal_id
 
 // Returns what record says about the disks of a shelf.
 proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, size_t shelf_index);
+// Gives each client the identity of its shelf.
+void set_shelf_identities(const ShelfClients& shelves, const proto::MailboxRecord& record);
 
 }  // namespace pairstore

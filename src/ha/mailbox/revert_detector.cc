@@ -41,14 +41,14 @@ RevertDetector::RevertDetector(const NodeContext& node, ShelfReservation& reserv
       callbacks_(std::move(callbacks)),
       admission_timer_(node.runtime.create_timer([this] { admit_verified_sessions(); })) {}
 
-Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters,
+Task<Status> RevertDetector::verify_replica(std::bitset<kQuorumShelfCount> voters,
                                             bool accept_data_loss) {
   Replica& replica = node_.replica;
   if (!replica.is_indexed || !is_disk_log_required(record_) ||
       is_mutation_enabled("reverted-replica-check")) {
     co_return Status();
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     // This connection has outlasted the replica's last change, and a revert would have broken it.
     if (voters[index] && node_.shelves[index]->get_connection_time() <= replica.commit_time) {
       co_return Status();
@@ -57,8 +57,8 @@ Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters,
   record_probe("revert.replica_checked");
   const JournalPosition committed = decode_position(record_.committed());
   bool is_outdated = is_unknown_position(committed);
-  std::bitset<kShelfCount> checked_shelves;
-  for (size_t index = 0; index < kShelfCount && !is_outdated; ++index) {
+  std::bitset<kQuorumShelfCount> checked_shelves;
+  for (size_t index = 0; index < kQuorumShelfCount && !is_outdated; ++index) {
     // The third shelf answers a moment after the majority.
     if (reservation_.is_voting(index)) voters.set(index);
     if (!voters[index]) continue;
@@ -91,8 +91,8 @@ Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters,
   co_return Status();
 }
 
-bool RevertDetector::has_late_shelf(std::bitset<kShelfCount> checked_voters) const {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+bool RevertDetector::has_late_shelf(std::bitset<kQuorumShelfCount> checked_voters) const {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (reservation_.is_reserve_pending(index)) return true;
     if (reservation_.is_voting(index) && !checked_voters[index]) return true;
   }
@@ -124,7 +124,7 @@ void RevertDetector::verify_session(size_t shelf_index) {
   has_answered_.reset();
   is_log_checked_.reset(shelf_index);
   partner_heartbeat_count_ = node_.partner.get_heartbeat_count();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     connection_checks_[index] = check_connections(index);
   }
   log_checks_[shelf_index] = check_log_disk(shelf_index);
@@ -219,7 +219,7 @@ Task<> RevertDetector::check_connections(size_t shelf_index) {
 }
 
 bool RevertDetector::has_surviving_session() const {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (has_answered_[index] && reservation_.is_voting(index)) return true;
   }
   return false;
@@ -232,9 +232,9 @@ bool RevertDetector::is_session_verified(size_t shelf_index) const {
 }
 
 bool RevertDetector::has_verified_majority() {
-  std::bitset<kShelfCount> verified;
-  std::bitset<kShelfCount> voters;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  std::bitset<kQuorumShelfCount> verified;
+  std::bitset<kQuorumShelfCount> voters;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& held = reservation_.get_held_state(index);
     verified[index] = is_session_verified(index);
     voters[index] = held ? callbacks_.can_vote(index, *held) : reservation_.is_voting(index);
@@ -247,7 +247,7 @@ bool RevertDetector::has_verified_majority() {
 bool RevertDetector::is_log_disk_awaited() {
   if (!is_disk_log_required(record_) || has_surviving_session()) return false;
   size_t checked_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const auto& held = reservation_.get_held_state(index);
     if (held && is_session_verified(index) && !is_log_unreadable_[index] &&
         callbacks_.can_vote(index, *held) &&
@@ -302,7 +302,7 @@ void RevertDetector::admit_verified_sessions() {
     is_verified = false;
   }
   if (is_verified) partner_deadline_.reset();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (!reservation_.get_held_state(index)) continue;
     if (is_verified) {
       reservation_.admit_session(index);

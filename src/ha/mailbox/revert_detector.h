@@ -30,7 +30,7 @@ class RevertDetector {
   // Checks an indexed replica against the adopted record and the log disks of voters. Fails, or
   // clears Replica::is_indexed, if they have records that it lacks. Also fails if fewer than two
   // original log disks are readable, unless accept_data_loss is set.
-  Task<Status> verify_replica(std::bitset<kShelfCount> voters, bool accept_data_loss);
+  Task<Status> verify_replica(std::bitset<kQuorumShelfCount> voters, bool accept_data_loss);
 
   // Call before the current record is sent to a shelf.
   void record_mailbox_write(ByteSpan encoded_record);
@@ -40,7 +40,7 @@ class RevertDetector {
   void verify_session(size_t shelf_index);
 
  private:
-  [[nodiscard]] bool has_late_shelf(std::bitset<kShelfCount> checked_voters) const;
+  [[nodiscard]] bool has_late_shelf(std::bitset<kQuorumShelfCount> checked_voters) const;
   [[nodiscard]] bool is_unknown_position(const JournalPosition& position) const;
   [[nodiscard]] bool is_unknown_record(const proto::ShelfState& state) const;
   // True if the log disk continues the ring at or after start with another record, of an epoch from
@@ -66,14 +66,14 @@ class RevertDetector {
   // The last version under which a write could be committed without the disk log, or 0.
   uint64_t last_unlogged_version_ = 0;
   // Both connections have answered a request that was sent after the last session started.
-  std::bitset<kShelfCount> has_answered_;
-  std::bitset<kShelfCount> is_log_checked_;     // In the held session.
-  std::bitset<kShelfCount> is_log_unreadable_;  // In its last check.
-  uint64_t partner_heartbeat_count_ = 0;        // When the last session started.
+  std::bitset<kQuorumShelfCount> has_answered_;
+  std::bitset<kQuorumShelfCount> is_log_checked_;     // In the held session.
+  std::bitset<kQuorumShelfCount> is_log_unreadable_;  // In its last check.
+  uint64_t partner_heartbeat_count_ = 0;              // When the last session started.
   std::optional<TimePoint> log_disk_deadline_;
   std::optional<TimePoint> partner_deadline_;
-  std::array<Task<>, kShelfCount> connection_checks_;
-  std::array<Task<>, kShelfCount> log_checks_;
+  std::array<Task<>, kQuorumShelfCount> connection_checks_;
+  std::array<Task<>, kQuorumShelfCount> log_checks_;
   std::unique_ptr<Timer> admission_timer_;
 };
 

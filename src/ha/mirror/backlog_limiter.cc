@@ -52,9 +52,9 @@ void BacklogLimiter::record_mirrored_offset(uint64_t offset) {
 Task<> BacklogLimiter::run_periods() {
   while (true) {
     const TimePoint start_time = node_.runtime.get_time();
-    const uint64_t start_offset = disk_log_.get_durable_offset();
+    const uint64_t start_bytes = disk_log_.get_logged_bytes();
     co_await sleep_for(node_.runtime, kSamplePeriod);
-    samples_.push_front({.write_rate = compute_rate(disk_log_.get_durable_offset() - start_offset,
+    samples_.push_front({.write_rate = compute_rate(disk_log_.get_logged_bytes() - start_bytes,
                                                     node_.runtime.get_time() - start_time)});
     samples_.resize(std::min(samples_.size(), kSampleCount));
     if (ring_.get_head().offset - get_backlog_offset() > compute_max_backlog_bytes() / 2 &&

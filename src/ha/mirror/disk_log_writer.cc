@@ -5,12 +5,14 @@
 
 #include "base/test_hooks.h"
 #include "ha/mailbox/mailbox.h"
-#include "runtime/shared_send.h"
 
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxWritesPerShelf = 8;
+// A group passes its stages one after the other: the log thread, one shelf, and then the second.
+// From this size, a further group in flight gains more than its fixed costs (journal/5000).
+constexpr uint64_t kMinPipelinedGroupSize = 64 * kKiB;
+constexpr size_t kMaxWritesPerShelf = kMaxPendingLogWriteCount;
 constexpr Duration kMinLagCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
 // A shelf whose writes take this many times as long as another's, plus the gain, is slow.
@@ -18,56 +20,79 @@ constexpr int kLogSlownessFactor = 4;
 constexpr Duration kMinLogLatencyGain = std::chrono::milliseconds(1);
 // The spare may be just as slow, and only a hedge shows that.
 constexpr Duration kShelfComparisonInterval = std::chrono::seconds(5);
+// With a smaller backlog, neither the links nor the log thread limit the log, and the further hop
+// only adds latency. A small ring allows less of a backlog. See journal/5002.
+constexpr uint64_t kMinForwardedBacklogBytes = 512 * kKiB;
+constexpr uint64_t kForwardedBacklogsPerRing = 32;
+// On a slow network, overlapping groups are a backlog too, although they hold fewer bytes.
+constexpr Duration kMinForwardedLatency = std::chrono::milliseconds(2);
+constexpr int kForwardedHopCount = 2;
 
 }  // namespace
 
-DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
-                             Logger logger, Callback<> on_progress)
-    : clock_(clock),
-      ring_(ring),
+DiskLogWriter::DiskLogWriter(const NodeContext& node, ShelfReservation& reservation,
+                             Callback<> on_progress)
+    : clock_(node.runtime),
+      ring_(node.replica.get_ring()),
       reservation_(reservation),
-      logger_(std::move(logger)),
+      threads_(node.log_threads),
+      sender_(ring_, reservation, threads_, node.log_thread_shelves.get()),
+      logger_(node.logger.make_event_logger("disk")),
+      may_forward_(node.get_settings().journal.forward),
       on_progress_(std::move(on_progress)),
-      inherited_offset_(ring.get_head().offset),
-      spare_shelf_index_(reservation.get_epoch() % kShelfCount),
+      inherited_offset_(ring_.get_head().offset),
+      spare_shelf_index_(reservation.get_epoch() % kQuorumShelfCount),
       write_latency_(kMinLagCheckInterval),
-      shelf_latencies_(kShelfCount, write_latency_),
-      lag_timer_(clock.create_timer([this] { check_for_lagging_shelf(); })) {}
+      shelf_latencies_(kQuorumShelfCount, write_latency_),
+      lag_timer_(clock_.create_timer([this] { check_for_lagging_shelf(); })) {}
 
 void DiskLogWriter::start(uint64_t start_offset) {
   is_running_ = true;
   start_offset_ = durable_offset_ = durable_group_offset_ = start_offset;
   end_offset_ = align_down(start_offset, kBlockSize);
-  group_end_offsets_.clear();
+  groups_.clear();
 }
 
 std::optional<size_t> DiskLogWriter::find_current_shelf() const {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (is_writable(index) && shelf_logs_[index].durable_offset >= durable_offset_) return index;
   }
   return std::nullopt;
 }
 
 void DiskLogWriter::write_group() {
-  if (!is_running_ || ring_.get_head().offset == std::max(start_offset_, end_offset_) ||
-      group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
-    return;
-  }
+  const uint64_t size = ring_.get_head().offset - std::max(start_offset_, end_offset_);
+  const bool is_small = size < kMinPipelinedGroupSize;
+  if (!is_running_ || size == 0 || !can_start_group(is_small)) return;
   const Epoch epoch = reservation_.get_epoch();
-  if (feature_level_ >= kFourthFeatureLevel && ring_.get_head().offset > inherited_offset_) {
+  if (supports_feature(feature_level_, Feature::kLogParity) &&
+      ring_.get_head().offset > inherited_offset_) {
     ring_.pad_with_parity(epoch, durable_group_offset_,
-                          std::max({inherited_offset_, start_offset_, end_offset_}));
+                          std::max({inherited_offset_, start_offset_, end_offset_}),
+                          threads_.is_active() ? threads_.find_log_thread() : nullptr);
   } else {
-    ring_.pad_to_block(epoch, feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : 0);
+    ring_.pad_to_block(
+        epoch, supports_feature(feature_level_, Feature::kLogGroups) ? durable_group_offset_ : 0);
   }
   end_offset_ = ring_.get_head().offset;
-  group_end_offsets_.push_back(end_offset_);
+  groups_.push_back({end_offset_, is_small});
   send_writes_to_all();
   if (!lag_timer_->is_pending()) lag_timer_->start(write_latency_.get_timeout());
 }
 
+bool DiskLogWriter::can_start_group(bool is_small) const {
+  if (groups_.size() < kMaxOutstandingGroupCount) return true;
+  if (!supports_feature(feature_level_, Feature::kPipelinedGroups) ||
+      groups_.size() >= kMaxWritesPerShelf) {
+    return false;
+  }
+  return !is_small ||
+         std::cmp_less(std::ranges::count_if(groups_, &Group::is_small), kMaxOutstandingGroupCount);
+}
+
 void DiskLogWriter::retry_failed_writes() {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  supply_late_data(kForwardedHopCount * write_latency_.get_timeout());
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     ShelfLog& log = shelf_logs_[index];
     if (log.has_failed && log.pending_count == 0) log = {.durable_offset = log.durable_offset};
   }
@@ -75,31 +100,33 @@ void DiskLogWriter::retry_failed_writes() {
 }
 
 void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
+  sender_.update_sessions();
   // The shelf may have restarted with another log disk.
   has_write_error_.reset(shelf_index);
   shelf_logs_[shelf_index].durable_offset = 0;
   shelf_logs_[shelf_index].has_failed = true;
   discard_offsets_[shelf_index] = durable_offset_;
+  supply_late_data(Duration::zero());
   retry_failed_writes();
 }
 
-std::bitset<kShelfCount> DiskLogWriter::find_absent_shelves(uint64_t offset) const {
-  std::bitset<kShelfCount> shelves;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+std::bitset<kQuorumShelfCount> DiskLogWriter::find_absent_shelves(uint64_t offset) const {
+  std::bitset<kQuorumShelfCount> shelves;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     shelves[index] =
         !has_log_disk(index) && (excluded_shelves_[index] || discard_offsets_[index] <= offset);
   }
   return shelves;
 }
 
-void DiskLogWriter::set_excluded_shelves(std::bitset<kShelfCount> shelves) {
+void DiskLogWriter::set_excluded_shelves(std::bitset<kQuorumShelfCount> shelves) {
   excluded_shelves_ = shelves;
   send_writes_to_all();
 }
 
 bool DiskLogWriter::is_failing() const {
   size_t working_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (has_log_disk(index) && !is_failing_[index]) ++working_count;
   }
   return is_running_ && reservation_.has_voting_majority() && working_count < kShelfMajority;
@@ -115,7 +142,7 @@ bool DiskLogWriter::is_writable(size_t shelf_index) const {
 }
 
 bool DiskLogWriter::is_spare_needed() const {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (index != spare_shelf_index_ && (!is_writable(index) || is_failing_[index])) return true;
   }
   // Only a successful write ends the report of an error.
@@ -125,7 +152,8 @@ bool DiskLogWriter::is_spare_needed() const {
 // Recovery takes each record from one disk, and durable_offset_ can be inside a record. Below
 // feature level 3, a controller may recover the pool that needs each part of the log on one disk.
 uint64_t DiskLogWriter::get_first_write_offset() const {
-  uint64_t offset = feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : start_offset_;
+  uint64_t offset =
+      supports_feature(feature_level_, Feature::kLogGroups) ? durable_group_offset_ : start_offset_;
   if (is_mutation_enabled("log-group-resend")) {
     for (const ShelfLog& log : shelf_logs_) {
       if (log.durable_offset > offset) offset = log.durable_offset - kBlockSize;
@@ -135,14 +163,14 @@ uint64_t DiskLogWriter::get_first_write_offset() const {
 }
 
 bool DiskLogWriter::has_slow_shelf() const {
-  const Duration first = shelf_latencies_[(spare_shelf_index_ + 1) % kShelfCount].get_mean();
-  const Duration second = shelf_latencies_[(spare_shelf_index_ + 2) % kShelfCount].get_mean();
+  const Duration first = shelf_latencies_[(spare_shelf_index_ + 1) % kQuorumShelfCount].get_mean();
+  const Duration second = shelf_latencies_[(spare_shelf_index_ + 2) % kQuorumShelfCount].get_mean();
   return std::max(first, second) >
          (kLogSlownessFactor * std::min(first, second)) + kMinLogLatencyGain;
 }
 
 size_t DiskLogWriter::find_slowest_shelf() const {
-  return std::ranges::min(std::views::iota(size_t{0}, kShelfCount), {}, [this](size_t index) {
+  return std::ranges::min(std::views::iota(size_t{0}, kQuorumShelfCount), {}, [this](size_t index) {
     return std::pair(shelf_logs_[index].durable_offset, -shelf_latencies_[index].get_mean());
   });
 }
@@ -161,68 +189,186 @@ void DiskLogWriter::check_for_lagging_shelf() {
     hedge_end_time_.reset();
     spare_shelf_index_ = find_slowest_shelf();
   }
+  supply_late_data(kForwardedHopCount * write_latency_.get_timeout());
   send_writes_to_all();
-  if (is_running_ && !group_end_offsets_.empty()) lag_timer_->start(write_latency_.get_timeout());
+  if (is_running_ && !groups_.empty()) lag_timer_->start(write_latency_.get_timeout());
+}
+
+// The shelf writes whichever copy of the data arrives first.
+void DiskLogWriter::supply_late_data(Duration timeout) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    for (Write& write : shelf_logs_[index].writes) {
+      if (write.transfer_id == 0 || clock_.get_time() - write.start_time < timeout) continue;
+      record_probe("forwarding.data_supplied");
+      forwarding_backoff_.record_failure(clock_.get_time());
+      supply_data(index, write);
+      write.transfer_id = 0;
+    }
+  }
+}
+
+void DiskLogWriter::supply_data(size_t shelf_index, const Write& write) {
+  constexpr ShelfRequest kHeader{.disk_index = kLogDiskIndex, .opcode = ShelfOpcode::kSupplyData};
+  // Empty data fails the write, if its records are freed or damaged.
+  const auto fail_write = [this, shelf_index, kHeader, transfer_id = write.transfer_id,
+                           token = reservation_.get_session(shelf_index).get_token()] {
+    if (reservation_.get_session(shelf_index).get_token() != token) return;
+    reservation_.send_request(shelf_index, kHeader, std::array{view_struct_bytes(transfer_id)},
+                              [](const Result<ByteSpan>& /*reply*/) {});
+  };
+  const auto make_request = [&] {
+    LogRequestSender::Requests requests;
+    requests.push_back({.shelf_index = shelf_index,
+                        .header = kHeader,
+                        .payload_prefix = copy_bytes(view_struct_bytes(write.transfer_id)),
+                        .has_data = true,
+                        .on_reply = [](const Status& /*reply*/) {}});
+    return requests;
+  };
+  if (write.begin_offset < align_down(ring_.get_tail().offset, kBlockSize) ||
+      !sender_.try_send_requests({write.begin_offset, write.end_offset, start_offset_},
+                                 make_request, fail_write)) {
+    fail_write();
+  }
 }
 
 void DiskLogWriter::send_writes_to_all() {
-  OffsetRange verified_range;  // The shelves usually get the same bytes.
-  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index, verified_range);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) send_writes(index);
 }
 
-bool DiskLogWriter::verify_once(OffsetRange range, OffsetRange& verified_range) {
-  if (range.begin >= verified_range.begin && range.end <= verified_range.end) return true;
-  if (!ring_.verify_records(range.begin, range.end)) return false;
-  if (range.begin != verified_range.end) verified_range.begin = range.begin;
-  verified_range.end = range.end;
-  return true;
-}
-
-void DiskLogWriter::send_writes(size_t shelf_index, OffsetRange& verified_range) {
-  if (!is_running_ || !is_writable(shelf_index)) return;
-  if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return;
-  ShelfLog& log = shelf_logs_[shelf_index];
+std::optional<uint64_t> DiskLogWriter::find_next_write_offset(size_t shelf_index) const {
+  if (!is_running_ || !is_writable(shelf_index)) return std::nullopt;
+  if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return std::nullopt;
+  const ShelfLog& log = shelf_logs_[shelf_index];
   // A pending write of an earlier lap could land on top of a newer one.
   if (!log.writes.empty() &&
       log.writes.front().begin_offset < align_down(ring_.get_tail().offset, kBlockSize)) {
-    return;
+    return std::nullopt;
   }
-  const uint64_t sent_offset =
-      log.writes.empty() ? log.durable_offset : log.writes.back().end_offset;
-  uint64_t offset = std::max(sent_offset, get_first_write_offset());
-  if (offset < end_offset_ &&
-      offset > std::max({sent_offset, start_offset_, ring_.get_tail().offset})) {
-    record_probe("disk_log.skipped_durable_groups");
+  return std::max(log.get_sent_offset(), get_first_write_offset());
+}
+
+std::optional<size_t> DiskLogWriter::find_forwarding_peer(size_t shelf_index,
+                                                          uint64_t offset) const {
+  const auto can_forward = [&](size_t index) {
+    return find_next_write_offset(index) == offset && !is_failing_[index] &&
+           reservation_.get_shelf_state(index).value().can_forward_log();
+  };
+  const uint64_t min_backlog_bytes =
+      std::min(kMinForwardedBacklogBytes, ring_.get_capacity() / kForwardedBacklogsPerRing);
+  const bool has_backlog =
+      end_offset_ - durable_offset_ >= min_backlog_bytes ||
+      (groups_.size() > 1 && write_latency_.get_mean() >= kMinForwardedLatency &&
+       end_offset_ - durable_offset_ >= kMinPipelinedGroupSize);
+  if (!has_backlog) return std::nullopt;
+  // A hedge compares the shelves, which must then not depend on each other.
+  if (!may_forward_ || hedge_end_time_ || !can_forward(shelf_index) ||
+      forwarding_backoff_.is_suspended(clock_.get_wake_time())) {
+    return std::nullopt;
   }
-  while (offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf) {
-    const std::array payload{
-        ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (index != shelf_index && can_forward(index)) return index;
+  }
+  return std::nullopt;
+}
+
+void DiskLogWriter::send_writes(size_t shelf_index) {
+  const std::optional<uint64_t> first_offset = find_next_write_offset(shelf_index);
+  if (!first_offset) return;
+  const ShelfLog& log = shelf_logs_[shelf_index];
+  for (uint64_t offset = *first_offset;
+       offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf;
+       offset = log.get_sent_offset()) {
+    const size_t size =
+        ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))
+            .size();
+    const std::optional<size_t> peer_index = find_forwarding_peer(shelf_index, offset);
+    // The peer's next reply continues here, or else a hedge does.
+    if (peer_index && shelf_logs_[*peer_index].writes.size() >= kMaxWritesPerShelf) return;
+    const Write write{offset, offset + size, clock_.get_time()};
+    const auto make_requests = [&] {
+      return peer_index ? make_forwarded_writes({shelf_index, *peer_index}, write)
+                        : make_direct_writes(write);
+    };
     // The next retry_failed_writes() after the repair continues here.
-    if (!verify_once({std::max(offset, start_offset_), offset + payload[0].size()},
-                     verified_range)) {
+    if (!sender_.try_send_requests(
+            {offset, write.end_offset, start_offset_, peer_index.has_value()}, make_requests,
+            [this, write] { handle_damage(write); })) {
       record_probe("disk_log.meets_damage");
       return;
     }
-    const SharedSend shared(payload[0], ring_.pin_bytes(offset), SharedSend::Release::kPromptly);
-    const ShelfRequest request{.offset = offset % ring_.get_capacity(),
-                               .disk_index = kLogDiskIndex,
-                               .opcode = ShelfOpcode::kWriteDurable};
-    log.writes.push_back({.begin_offset = offset,
-                          .end_offset = offset + payload[0].size(),
-                          .start_time = clock_.get_time()});
-    offset += payload[0].size();
-    ++log.pending_count;
-    reservation_.send_request(shelf_index, request, payload,
-                              [this, shelf_index, offset](const Result<ByteSpan>& reply) {
-                                handle_write_reply(shelf_index, offset, reply);
-                              });
+  }
+}
+
+LogRequestSender::Requests DiskLogWriter::make_direct_writes(const Write& write) {
+  LogRequestSender::Requests requests;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (find_next_write_offset(index) == write.begin_offset &&
+        shelf_logs_[index].writes.size() < kMaxWritesPerShelf) {
+      requests.push_back(make_write(index, ShelfOpcode::kWriteDurable, write, {}));
+    }
+  }
+  return requests;
+}
+
+LogRequestSender::Requests DiskLogWriter::make_forwarded_writes(std::array<size_t, 2> shelf_indexes,
+                                                                Write write) {
+  record_probe("forwarding.write_sent");
+  // The shelves take turns as the source. A slow source delays both writes alike, so only the other
+  // one's turn shows which of them is slow.
+  std::ranges::sort(shelf_indexes);
+  if (last_transfer_id_ % 2 != 0) std::ranges::reverse(shelf_indexes);
+  const auto [source_index, target_index] = shelf_indexes;
+  const ForwardTarget target{.shelf_index = target_index,
+                             .session_token = reservation_.get_session(target_index).get_token(),
+                             .transfer_id = ++last_transfer_id_};
+  LogRequestSender::Requests requests;
+  requests.push_back(
+      make_write(source_index, ShelfOpcode::kWriteAndForward, write, view_struct_bytes(target)));
+  write.transfer_id = target.transfer_id;
+  write.is_forwarded = true;
+  requests.push_back(make_write(target_index, ShelfOpcode::kWriteForwarded, write,
+                                view_struct_bytes(target.transfer_id)));
+  return requests;
+}
+
+LogRequestSender::Request DiskLogWriter::make_write(size_t shelf_index, ShelfOpcode opcode,
+                                                    const Write& write, ByteSpan payload_prefix) {
+  ShelfLog& log = shelf_logs_[shelf_index];
+  if (write.begin_offset >
+      std::max({log.get_sent_offset(), start_offset_, ring_.get_tail().offset})) {
+    record_probe("disk_log.skipped_durable_groups");
+  }
+  log.writes.push_back(write);
+  ++log.pending_count;
+  return {.shelf_index = shelf_index,
+          .header = {.offset = write.begin_offset % ring_.get_capacity(),
+                     .length = static_cast<uint32_t>(write.end_offset - write.begin_offset),
+                     .disk_index = kLogDiskIndex,
+                     .opcode = opcode},
+          .payload_prefix = copy_bytes(payload_prefix),
+          .has_data = !write.is_forwarded,
+          .on_reply = [this, shelf_index, end_offset = write.end_offset](const Status& reply) {
+            handle_write_reply(shelf_index, end_offset, reply);
+          }};
+}
+
+// The write was not sent. That is no fault of its shelves, so it is only repeated.
+void DiskLogWriter::handle_damage(const Write& write) {
+  record_probe("disk_log.meets_damage");
+  std::ignore = ring_.verify_records(std::max(write.begin_offset, start_offset_), write.end_offset);
+  for (ShelfLog& log : shelf_logs_) {
+    if (std::ranges::count(log.writes, write.end_offset, &Write::end_offset) > 0)
+      log.has_failed = true;
   }
 }
 
 void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
-                                       const Result<ByteSpan>& reply) {
+                                       const Status& reply) {
   ShelfLog& log = shelf_logs_[shelf_index];
   --log.pending_count;
+  Write& write = *std::ranges::find(log.writes, end_offset, &Write::end_offset);
+  if (std::exchange(write.transfer_id, 0) != 0 && reply) forwarding_backoff_.record_success();
   if (log.has_failed) return;
   has_write_error_[shelf_index] = !reply && reply.error().code == ErrorCode::kIoError;
   const bool was_failing = std::exchange(is_failing_[shelf_index], !reply);
@@ -233,30 +379,29 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
     send_writes_to_all();
     return;
   }
-  Write& write = *std::ranges::find(log.writes, end_offset, &Write::end_offset);
   write.is_complete = true;
   const Duration latency = clock_.get_time() - write.start_time;
-  shelf_latencies_[shelf_index].add_sample(latency);
+  if (!write.is_forwarded) shelf_latencies_[shelf_index].add_sample(latency);
   // Only the fastest shelf is sampled, so that a slow one does not raise its own timeout.
-  if (std::ranges::all_of(
-          shelf_logs_, [&](const ShelfLog& other) { return other.durable_offset < end_offset; })) {
+  if (!write.is_forwarded && std::ranges::all_of(shelf_logs_, [&](const ShelfLog& other) {
+        return other.durable_offset < end_offset;
+      })) {
     write_latency_.add_sample(latency);
   }
   while (!log.writes.empty() && log.writes.front().is_complete) {
     log.durable_offset = log.writes.front().end_offset;
     log.writes.pop_front();
   }
-  OffsetRange verified_range;
-  send_writes(shelf_index, verified_range);
+  send_writes(shelf_index);
 
-  std::array<uint64_t, kShelfCount> offsets{};
+  std::array<uint64_t, kQuorumShelfCount> offsets{};
   std::ranges::transform(shelf_logs_, offsets.begin(), &ShelfLog::durable_offset);
   const uint64_t majority_offset = get_majority_value(offsets);
   if (majority_offset <= durable_offset_) return;
-  durable_offset_ = majority_offset;
-  while (!group_end_offsets_.empty() && group_end_offsets_.front() <= durable_offset_) {
-    durable_group_offset_ = group_end_offsets_.front();
-    group_end_offsets_.pop_front();
+  logged_bytes_ += majority_offset - std::exchange(durable_offset_, majority_offset);
+  while (!groups_.empty() && groups_.front().end_offset <= durable_offset_) {
+    durable_group_offset_ = groups_.front().end_offset;
+    groups_.pop_front();
   }
   on_progress_();
 }

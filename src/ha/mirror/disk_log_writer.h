@@ -3,24 +3,26 @@
 #include <bitset>
 #include <deque>
 
-#include "journal/journal_ring.h"
+#include "ha/mirror/forwarding_backoff.h"
+#include "ha/mirror/log_request_sender.h"
+#include "ha/node_context.h"
 #include "runtime/latency_estimator.h"
-#include "shelf/client/shelf_reservation.h"
 
 namespace pairstore {
 
-// Recovery relies on this limit to recognize durable groups, so it is part of the log's format.
+// Without Feature::kPipelinedGroups, recovery relies on this limit to recognize durable groups.
+// With it, the limit applies to small groups only.
 inline constexpr size_t kMaxOutstandingGroupCount = 2;
 
 // Copies the journal ring to the log disks, at the same offsets, with durable writes. Each shelf
 // advances at its own speed, so a slow one needs no queue. While two shelves keep pace with each
 // other, the third is a spare and is not written. A shelf that is behind skips the durable groups,
-// so each record is on two log disks, but no disk need have all records.
+// so each record is on two log disks, but no disk need have all records. With a backlog, a write
+// goes to only one of the two shelves, which forwards its data to the other.
 class DiskLogWriter {
  public:
   // on_progress is called when get_durable_offset() has advanced.
-  DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation, Logger logger,
-                Callback<> on_progress);
+  DiskLogWriter(const NodeContext& node, ShelfReservation& reservation, Callback<> on_progress);
 
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
@@ -36,36 +38,46 @@ class DiskLogWriter {
 
   // Two shelves hold every live record between start_offset and this offset.
   [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
+  // Returns the total by which writes have advanced the durable offset.
+  [[nodiscard]] uint64_t get_logged_bytes() const { return logged_bytes_; }
+  [[nodiscard]] Duration get_mean_latency() const { return write_latency_.get_mean(); }
 
   // Returns a shelf that holds the last durable group.
   [[nodiscard]] std::optional<size_t> find_current_shelf() const;
 
   // Pads the journal to a block boundary and writes it as one group. Does nothing while too many
-  // groups are outstanding, so that groups grow with the load and an idle log never waits.
+  // groups are outstanding, so that groups grow with the load and an idle log never waits. The
+  // ring's stable offset may lag afterwards.
   void write_group();
   // Writes again, from the journal, what a shelf has failed to write.
   void retry_failed_writes();
   void handle_shelf_change(size_t shelf_index);
 
   // Returns the shelves without a usable log disk on which no record after offset relies.
-  [[nodiscard]] std::bitset<kShelfCount> find_absent_shelves(uint64_t offset) const;
+  [[nodiscard]] std::bitset<kQuorumShelfCount> find_absent_shelves(uint64_t offset) const;
   // These shelves are not written, even if they return.
-  void set_excluded_shelves(std::bitset<kShelfCount> shelves);
+  void set_excluded_shelves(std::bitset<kQuorumShelfCount> shelves);
 
  private:
   struct Write {
     uint64_t begin_offset;
     uint64_t end_offset;
     TimePoint start_time;
+    uint64_t transfer_id = 0;   // Not 0 while the data is expected from another shelf.
+    bool is_forwarded = false;  // Its latency includes that of the other shelf.
     bool is_complete = false;
   };
 
-  struct OffsetRange {
-    uint64_t begin = 0;
-    uint64_t end = 0;
+  struct Group {
+    uint64_t end_offset;
+    bool is_small;
   };
 
   struct ShelfLog {
+    [[nodiscard]] uint64_t get_sent_offset() const {
+      return writes.empty() ? durable_offset : writes.back().end_offset;
+    }
+
     // The disk holds what lies between durable_group_offset_ and this offset.
     uint64_t durable_offset = 0;
     std::deque<Write> writes;  // After durable_offset, in order.
@@ -73,6 +85,7 @@ class DiskLogWriter {
     bool has_failed = false;  // writes is void, and no write may start until none is pending.
   };
 
+  [[nodiscard]] bool can_start_group(bool is_small) const;
   [[nodiscard]] bool has_log_disk(size_t shelf_index) const;
   [[nodiscard]] bool is_writable(size_t shelf_index) const;
   [[nodiscard]] bool is_spare_needed() const;
@@ -82,16 +95,33 @@ class DiskLogWriter {
   [[nodiscard]] bool has_slow_shelf() const;
   [[nodiscard]] size_t find_slowest_shelf() const;
   void check_for_lagging_shelf();
+  // Sends the data of each forwarded write that is older than timeout.
+  void supply_late_data(Duration timeout);
+  void supply_data(size_t shelf_index, const Write& write);
   void send_writes_to_all();
-  // Skips the verification of verified_range, and extends it by what it verifies.
-  void send_writes(size_t shelf_index, OffsetRange& verified_range);
-  [[nodiscard]] bool verify_once(OffsetRange range, OffsetRange& verified_range);
-  void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Result<ByteSpan>& reply);
+  // Returns nullopt if the shelf is not to be written now, however many writes it has pending.
+  [[nodiscard]] std::optional<uint64_t> find_next_write_offset(size_t shelf_index) const;
+  // Returns another shelf whose next write is at offset too, if one of them may forward it.
+  [[nodiscard]] std::optional<size_t> find_forwarding_peer(size_t shelf_index,
+                                                           uint64_t offset) const;
+  // Also sends each write to the other shelves that need it next.
+  void send_writes(size_t shelf_index);
+  // These record the writes whose requests they return.
+  LogRequestSender::Requests make_direct_writes(const Write& write);
+  LogRequestSender::Requests make_forwarded_writes(std::array<size_t, 2> shelf_indexes,
+                                                   Write write);
+  LogRequestSender::Request make_write(size_t shelf_index, ShelfOpcode opcode, const Write& write,
+                                       ByteSpan payload_prefix);
+  void handle_damage(const Write& write);
+  void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Status& reply);
 
   Clock& clock_;
   JournalRing& ring_;
   ShelfReservation& reservation_;
+  const LogThreads& threads_;
+  LogRequestSender sender_;
   Logger logger_;
+  bool may_forward_;
   Callback<> on_progress_;
   FeatureLevel feature_level_ = kFirstFeatureLevel;
   bool is_running_ = false;
@@ -99,14 +129,16 @@ class DiskLogWriter {
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;  // Of the last group.
   uint64_t durable_offset_ = 0;
-  uint64_t durable_group_offset_ = 0;       // The end of the last durable group, or start_offset_.
-  std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
-  std::array<ShelfLog, kShelfCount> shelf_logs_;
-  std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
-  std::bitset<kShelfCount> has_write_error_;
+  uint64_t logged_bytes_ = 0;
+  uint64_t durable_group_offset_ = 0;  // The end of the last durable group, or start_offset_.
+  std::deque<Group> groups_;           // After durable_offset_.
+  std::array<ShelfLog, kQuorumShelfCount> shelf_logs_;
+  std::array<bool, kQuorumShelfCount>
+      is_failing_{};  // The last write failed, which has been logged.
+  std::bitset<kQuorumShelfCount> has_write_error_;
   // By shelf: durable_offset_ when its acknowledgements were last discarded.
-  std::array<uint64_t, kShelfCount> discard_offsets_{};
-  std::bitset<kShelfCount> excluded_shelves_;
+  std::array<uint64_t, kQuorumShelfCount> discard_offsets_{};
+  std::bitset<kQuorumShelfCount> excluded_shelves_;
   size_t spare_shelf_index_;
   std::optional<TimePoint> hedge_end_time_;  // Until then, the spare is written too.
   // The fastest shelf's offset at the last check. A majority should have reached it by the next.
@@ -114,6 +146,8 @@ class DiskLogWriter {
   LatencyEstimator write_latency_;
   std::vector<LatencyEstimator> shelf_latencies_;  // By shelf.
   TimePoint next_comparison_time_;                 // Until then, has_slow_shelf() starts no hedge.
+  uint64_t last_transfer_id_ = 0;
+  ForwardingBackoff forwarding_backoff_;
   std::unique_ptr<Timer> lag_timer_;
 };
 

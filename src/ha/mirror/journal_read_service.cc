@@ -33,6 +33,7 @@ void JournalReadService::handle_request(FrameType type, ByteSpan body) {
              request->size, connection_->get_queued_bytes(), kMaxJournalReadSize)});
     return;
   }
+  ring_.wait_for_threads();
   const uint64_t offset = request->offset % ring_.get_capacity();
   connection_->send_frame(FrameType::kJournalReadReply,
                           {ring_.get_contiguous_bytes(offset, offset + request->size)});

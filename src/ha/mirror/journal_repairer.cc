@@ -87,9 +87,11 @@ Task<> JournalRepairer::run_attempt(Attempt& attempt) {
 
   // A copy that lacks a record which is not committed yet can still receive it.
   const uint64_t committed_offset = node_.replica.committed.offset;
-  const size_t log_disk_count = owner_ ? kShelfCount : 0;
-  attempt.pending_read_count = 1 + log_disk_count;
+  const size_t log_disk_count = owner_ ? kQuorumShelfCount : 0;
+  const bool has_local_log = node_.local_log.get_id() != 0;
+  attempt.pending_read_count = 1 + log_disk_count + (has_local_log ? 1 : 0);
   std::vector<Task<>> reads;
+  if (has_local_log) reads.push_back(repair_from_local_log(attempt));
   reads.push_back(repair_from_partner(attempt));
   for (size_t index = 0; index < log_disk_count; ++index) {
     reads.push_back(repair_from_log_disk(attempt, index));
@@ -110,6 +112,15 @@ Task<> JournalRepairer::repair_from_partner(Attempt& attempt) {
     restore_ranges(attempt, attempt.offset, *copy, "the journal of " + node_.get_partner_name());
   }
   finish_read(attempt, copy.has_value());
+}
+
+Task<> JournalRepairer::repair_from_local_log(Attempt& attempt) {
+  const uint64_t offset = align_down(attempt.offset, kBlockSize);
+  Bytes copy(align_up(attempt.end_offset, kBlockSize) - offset);
+  const Status status = co_await node_.local_log.read_blocks(
+      node_.get_settings().detection.shelf_timeout, offset, copy);
+  if (status) restore_ranges(attempt, offset, copy, "the local log");
+  finish_read(attempt, status.has_value());
 }
 
 Task<> JournalRepairer::repair_from_log_disk(Attempt& attempt, size_t shelf_index) {

@@ -46,6 +46,7 @@ class JournalRepairer {
   [[nodiscard]] Attempt make_attempt(const std::vector<ChecksummedRange>& ranges) const;
   Task<> run_attempt(Attempt& attempt);
   Task<> repair_from_partner(Attempt& attempt);
+  Task<> repair_from_local_log(Attempt& attempt);
   Task<> repair_from_log_disk(Attempt& attempt, size_t shelf_index);
   // Requires owner_.
   void report_lost_range(const ChecksummedRange& range);

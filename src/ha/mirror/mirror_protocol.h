@@ -3,6 +3,7 @@
 // kMirrorAck.
 #pragma once
 
+#include "journal/local_log.h"
 #include "journal/record.h"
 
 namespace pairstore {
@@ -21,6 +22,20 @@ struct MirrorAck {
   uint64_t check_id;
 };
 static_assert(FixedLayout<MirrorAck> && sizeof(MirrorAck) == 16);
+
+// Follows the MirrorAck if MirrorStart.requests_local_log is set.
+struct LocalLogAck {
+  uint64_t log_id;  // 0 if the partner has no working local log.
+  uint64_t durable_offset;
+  uint64_t mean_latency_ns;
+};
+static_assert(FixedLayout<LocalLogAck> && sizeof(LocalLogAck) == 24);
+
+inline LocalLogAck describe_local_log(const LocalLog& log) {
+  return {.log_id = log.get_failure().empty() ? log.get_id() : 0,
+          .durable_offset = log.get_durable_offset(),
+          .mean_latency_ns = static_cast<uint64_t>(log.get_mean_latency().count())};
+}
 
 // The body of kJournalReadRequest, on a Service::kJournalRead connection. The body of the
 // kJournalReadReply is the ring's memory at offset, up to size bytes or the end of the ring.

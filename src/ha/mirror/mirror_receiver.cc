@@ -1,6 +1,7 @@
 #include "ha/mirror/mirror_receiver.h"
 
 #include "base/test_hooks.h"
+#include "ha/ownership_record.h"
 #include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
@@ -32,7 +33,7 @@ MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connecti
       .on_close =
           [this](const Error& /*error*/) {
             is_closed_ = true;
-            repairer_.reset();
+            stop_receiving();
             on_change_();
           },
   });
@@ -102,21 +103,33 @@ Task<Status> MirrorReceiver::load_checkpoint() {
 }
 
 void MirrorReceiver::report_metadata_progress() {
-  if (is_closed_ || get_feature_level(start_) < kThirdFeatureLevel) return;
+  if (is_closed_ || !supports_feature(start_, Feature::kMetadataProgress)) return;
   connection_->send_frame(FrameType::kMirrorMetadata, {});
 }
 
 void MirrorReceiver::start_receiving() {
   repairer_.emplace(node_, std::nullopt);
   received_offset_ = start_.start().offset();
+  is_logging_ = start_.requests_local_log() && node_.uses_local_logs(record_);
+  if (is_logging_) {
+    node_.local_log.start(
+        /*is_current=*/start_.is_continuation() &&
+            names_local_log(record_, node_.local_log.get_id()),
+        [this] { request_acknowledgement(); });
+  }
   connection_->set_reading_paused(false);
   send_acknowledgement();
+}
+
+void MirrorReceiver::stop_receiving() {
+  repairer_.reset();
+  if (std::exchange(is_logging_, false)) node_.local_log.stop();
 }
 
 void MirrorReceiver::refuse(const Error& error) {
   if (std::exchange(is_closed_, true)) return;
   record_probe("mirror.refused");
-  repairer_.reset();
+  stop_receiving();
   connection_->close_with_error(error);
 }
 
@@ -209,8 +222,12 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   measure_checkpoint(has_checkpoint_ended);
   replica_.journal.prefault_ahead_of_head();
   check_id_ = append->check_id;
-  if (!acknowledgement_timer_->is_pending()) acknowledgement_timer_->start(Duration::zero());
+  request_acknowledgement();
   return {};
+}
+
+void MirrorReceiver::request_acknowledgement() {
+  if (!acknowledgement_timer_->is_pending()) acknowledgement_timer_->start(Duration::zero());
 }
 
 // After a takeover, this controller must pace writes before it has finished a checkpoint itself.
@@ -240,7 +257,11 @@ void MirrorReceiver::send_acknowledgement() {
   }
   record_acknowledged_position(replica_.journal, replica_.get_ring().get_head());
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
-  connection_->send_frame(FrameType::kMirrorAck, {view_struct_bytes(ack)});
+  if (is_logging_) node_.local_log.write_records(replica_.committed);
+  const LocalLogAck log_ack = is_logging_ ? describe_local_log(node_.local_log) : LocalLogAck();
+  connection_->send_frame(FrameType::kMirrorAck,
+                          {view_struct_bytes(ack),
+                           start_.requests_local_log() ? view_struct_bytes(log_ack) : ByteSpan()});
 }
 
 }  // namespace pairstore

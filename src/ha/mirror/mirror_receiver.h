@@ -16,6 +16,9 @@ class MirrorReceiver {
   // on_change is called when the MirrorStart has arrived and when the connection closes.
   MirrorReceiver(const NodeContext& node, std::unique_ptr<Connection> connection,
                  Callback<> on_change);
+  MirrorReceiver(const MirrorReceiver&) = delete;
+  MirrorReceiver& operator=(const MirrorReceiver&) = delete;
+  ~MirrorReceiver() { stop_receiving(); }
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_ready_to_accept() const { return has_start_ && !is_closed_; }
@@ -32,12 +35,14 @@ class MirrorReceiver {
   // Keeps the owner from timing out while a large checkpoint's metadata arrives or is loaded.
   void report_metadata_progress();
   void start_receiving();
+  void stop_receiving();
   void handle_frame(FrameType type, ByteSpan body);
   Status handle_start(FrameType type, ByteSpan body);
   Status handle_append(FrameType type, ByteSpan body);
   Status check_append(FrameType type, const std::optional<MirrorAppend>& append) const;
   Status apply_received_records(const MirrorAppend& append);
   void measure_checkpoint(bool has_ended);
+  void request_acknowledgement();
   void send_acknowledgement();
 
   const NodeContext& node_;
@@ -52,6 +57,7 @@ class MirrorReceiver {
   Bytes metadata_;               // Until accept().
   bool has_start_ = false;       // start_ has arrived, with all of its metadata.
   bool is_closed_ = false;
+  bool is_logging_ = false;  // This object has started the local log.
   std::optional<TimePoint> checkpoint_start_time_;
   bool has_seen_checkpoint_end_ = false;
   uint64_t received_offset_ = 0;

@@ -1,38 +1,46 @@
 #include "ha/mirror/mirror_sender.h"
 
 #include "base/test_hooks.h"
-#include "ha/mirror/mirror_protocol.h"
-#include "runtime/shared_send.h"
 
 namespace pairstore {
 namespace {
 
 // Small enough that the partner works on one frame while the next is in transit.
 constexpr uint64_t kMaxAppendSize = 128 * kKiB;
-constexpr size_t kMaxQueuedBytes = 256 * kKiB;
+// An ownership check waits behind the queued bytes, so the window holds what the partner has
+// recently acknowledged in kMaxQueueDelay. A smaller one leaves a fast link idle in a burst,
+// because each refill waits for an iteration of the loop.
+constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(20);
+constexpr uint64_t kWindowDecayDivisor = 16;  // Per tick.
 
 }  // namespace
 
-MirrorSender::MirrorSender(JournalRing& ring, std::unique_ptr<Connection> connection,
-                           proto::MirrorStart start, std::vector<SharedBytes> checkpoint_metadata,
-                           Callback<> on_change)
+MirrorSender::MirrorSender(Runtime& runtime, JournalRing& ring,
+                           std::unique_ptr<Connection> connection, proto::MirrorStart start,
+                           std::vector<SharedBytes> checkpoint_metadata, Callback<> on_change)
     : ring_(ring),
-      connection_(std::move(connection)),
       on_change_(std::move(on_change)),
       unsent_metadata_(std::move(checkpoint_metadata)),
       start_offset_(start.start().offset()),
       retained_end_offset_(ring.get_head().offset),
       sent_offset_(start_offset_),
-      acknowledged_offset_(start_offset_) {
-  connection_->set_callbacks({
-      .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
-      .on_close = [this](const Error& error) { fail(error); },
-      .on_drain = [this] { send_backlog(); },
-  });
+      acknowledged_offset_(start_offset_),
+      tick_offset_(start_offset_) {
+  connection_.emplace(
+      runtime, ring, std::move(connection),
+      ConnectionCallbacks{
+          .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+          .on_close = [this](const Error& error) { fail(error); },
+          .on_drain = [this] { send_backlog(); },
+      });
   start.set_remaining_metadata_size(get_total_size(unsent_metadata_));
-  connection_->send_message(FrameType::kMirrorStart, start);
+  connection_->find_local_connection()->send_message(FrameType::kMirrorStart, start);
   std::ranges::reverse(unsent_metadata_);
   send_metadata();
+}
+
+void MirrorSender::select_thread(WorkerLoop* thread) {
+  if (is_accepted_ && unsent_metadata_.empty() && !failure_) connection_->move_to_thread(thread);
 }
 
 void MirrorSender::send_records(uint64_t check_id, const JournalPosition& committed) {
@@ -45,6 +53,14 @@ void MirrorSender::send_records(uint64_t check_id, const JournalPosition& commit
 
 void MirrorSender::handle_tick(Duration heartbeat_interval, Duration timeout) {
   if (failure_) return;
+  const uint64_t tick_bytes =
+      acknowledged_offset_ - std::exchange(tick_offset_, acknowledged_offset_);
+  const double delay_share = to_seconds(kMaxQueueDelay) / to_seconds(heartbeat_interval);
+  // The window outlasts the gap between two bursts.
+  window_size_ =
+      std::clamp(std::max(static_cast<uint64_t>(static_cast<double>(tick_bytes) * delay_share),
+                          window_size_ - (window_size_ / kWindowDecayDivisor)),
+                 kMinWindowSize, kMaxWindowSize);
   inactivity_.add_tick(heartbeat_interval);
   if (inactivity_.has_exceeded(timeout)) {
     record_probe("mirror.timeout");
@@ -63,10 +79,11 @@ void MirrorSender::fail(const Error& error) {
 }
 
 void MirrorSender::send_metadata() {
-  while (!unsent_metadata_.empty() && connection_->get_queued_bytes() < kMaxQueuedBytes) {
+  while (!unsent_metadata_.empty() && connection_->get_queued_bytes() < window_size_) {
     SharedBytes& part = unsent_metadata_.back();
     const size_t size = std::min(part.size(), kMaxAppendSize);
-    connection_->send_frame(FrameType::kMirrorMetadata, {part.get_bytes().first(size)});
+    connection_->find_local_connection()->send_frame(FrameType::kMirrorMetadata,
+                                                     {part.get_bytes().first(size)});
     part = part.make_slice(size, part.size() - size);
     if (part.empty()) unsent_metadata_.pop_back();
   }
@@ -75,11 +92,11 @@ void MirrorSender::send_metadata() {
 void MirrorSender::send_backlog() {
   send_metadata();
   if (!unsent_metadata_.empty()) return;
-  const uint64_t head_offset = ring_.get_head().offset;
-  while (sent_offset_ < head_offset && connection_->get_queued_bytes() < kMaxQueuedBytes) {
+  const uint64_t end_offset = ring_.get_stable_offset();
+  while (sent_offset_ < end_offset && connection_->get_queued_bytes() < window_size_) {
     PAIRSTORE_CHECK(sent_offset_ >= ring_.get_tail().offset);
     const ByteSpan bytes = ring_.get_contiguous_bytes(
-        sent_offset_, std::min(head_offset, sent_offset_ + kMaxAppendSize));
+        sent_offset_, std::min(end_offset, sent_offset_ + kMaxAppendSize));
     // The partner verifies every record, but only after it has overwritten its own copy.
     if (sent_offset_ < retained_end_offset_ &&
         !ring_.verify_records(sent_offset_, sent_offset_ + bytes.size())) {
@@ -88,7 +105,6 @@ void MirrorSender::send_backlog() {
           {.code = ErrorCode::kCorruption, .message = "the owner's journal awaits a repair"});
       return;
     }
-    const SharedSend shared(bytes, ring_.pin_bytes(sent_offset_), SharedSend::Release::kPromptly);
     send_append(bytes);
   }
 }
@@ -99,7 +115,7 @@ void MirrorSender::send_append(ByteSpan bytes) {
                             .check_id = check_id_,
                             .committed = committed_,
                             .checkpoint = ring_.get_tail()};
-  connection_->send_frame(FrameType::kMirrorAppend, {view_struct_bytes(append), bytes});
+  connection_->send_append(append, bytes);
   sent_offset_ += bytes.size();
   sent_check_id_ = check_id_;
 }
@@ -127,6 +143,7 @@ void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
   is_accepted_ = true;
   acknowledged_offset_ = ack->head_offset;
   confirmed_check_id_ = ack->check_id;
+  local_log_ = consume_struct<LocalLogAck>(body).value_or(LocalLogAck());
   on_change_();
 }
 

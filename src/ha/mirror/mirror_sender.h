@@ -2,8 +2,7 @@
 
 #include "base/shared_bytes.h"
 #include "config/settings.h"
-#include "journal/journal_ring.h"
-#include "protocol/connection.h"
+#include "ha/mirror/mirror_connection.h"
 #include "protocol/pair.pb.h"
 #include "runtime/periodic_timer.h"
 
@@ -13,10 +12,13 @@ namespace pairstore {
 class MirrorSender {
  public:
   // on_change is called after each acknowledgement, and once on failure.
-  MirrorSender(JournalRing& ring, std::unique_ptr<Connection> connection, proto::MirrorStart start,
-               std::vector<SharedBytes> checkpoint_metadata, Callback<> on_change);
+  MirrorSender(Runtime& runtime, JournalRing& ring, std::unique_ptr<Connection> connection,
+               proto::MirrorStart start, std::vector<SharedBytes> checkpoint_metadata,
+               Callback<> on_change);
 
-  // Sends the records up to the ring's head, and the ownership check if check_id is new.
+  // Lets thread do the sending, or the loop if that is null. Not for on_change.
+  void select_thread(WorkerLoop* thread);
+  // Sends the records up to the ring's stable offset, and the ownership check if check_id is new.
   void send_records(uint64_t check_id, const JournalPosition& committed);
   // Sends a keepalive, and fails if the partner has been silent. Call every heartbeat_interval.
   void handle_tick(Duration heartbeat_interval, Duration timeout);
@@ -27,15 +29,20 @@ class MirrorSender {
   [[nodiscard]] uint64_t get_start_offset() const { return start_offset_; }
   [[nodiscard]] uint64_t get_acknowledged_offset() const { return acknowledged_offset_; }
   [[nodiscard]] uint64_t get_confirmed_check_id() const { return confirmed_check_id_; }
+  // All zero unless the MirrorStart has requested a local log.
+  [[nodiscard]] const LocalLogAck& get_local_log() const { return local_log_; }
 
  private:
+  static constexpr uint64_t kMinWindowSize = 256 * kKiB;
+  static constexpr uint64_t kMaxWindowSize = 4 * kMiB;
+
   void send_metadata();
   void send_backlog();
   void send_append(ByteSpan bytes);
   void handle_frame(FrameType type, ByteSpan body);
 
   JournalRing& ring_;
-  std::unique_ptr<Connection> connection_;
+  std::optional<MirrorConnection> connection_;  // Empty after a failure.
   Callback<> on_change_;
   std::optional<Error> failure_;
   // In reverse order. No append is sent before all of it.
@@ -46,9 +53,12 @@ class MirrorSender {
   uint64_t retained_end_offset_;
   uint64_t sent_offset_;
   uint64_t acknowledged_offset_;
+  uint64_t tick_offset_;                   // acknowledged_offset_ at the last tick.
+  uint64_t window_size_ = kMinWindowSize;  // The limit on the connection's queued bytes.
   uint64_t check_id_ = 0;
   uint64_t sent_check_id_ = 0;
   uint64_t confirmed_check_id_ = 0;
+  LocalLogAck local_log_{};
   JournalPosition committed_;
   InactivityTimer inactivity_;
 };

@@ -1,6 +1,7 @@
 #include "ha/mirror/replicator.h"
 
 #include "base/test_hooks.h"
+#include "ha/ownership_record.h"
 #include "ha/recovery/missing_commit.h"
 #include "ha/recovery/served_history.h"
 #include "journal/position_encoding.h"
@@ -9,6 +10,9 @@ namespace pairstore {
 namespace {
 
 constexpr uint64_t kCatchUpAllowanceBytes = kMiB;
+constexpr uint64_t kMaxParityPrefixDivisor = 4;
+// A log thread starts on a batch of this size while the loop appends the next.
+constexpr uint64_t kMinEarlyBatchSize = 128 * kKiB;
 
 void report_committed_requests(const NodeContext& node, Lsn previous_lsn, Lsn last_lsn) {
   for (Lsn lsn = previous_lsn + 1; lsn <= last_lsn; ++lsn) {
@@ -47,13 +51,13 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       callbacks_(std::move(callbacks)),
       feature_level_(get_feature_level(mailbox.get_record())),
       inherited_position_(get_inherited_position(node.replica.journal, mailbox.get_record())),
-      disk_log_(node.runtime, ring_, mailbox.get_reservation(),
-                node.logger.make_event_logger("disk"),
+      disk_log_(node, mailbox.get_reservation(),
                 [this] {
                   if (has_unlogged_records_) condition_.notify_all();
                   advance_commit();
                   request_commit();
                 }),
+      local_log_monitor_(node, mailbox),
       flush_timer_(node.runtime.create_timer([this] { flush_records(); })),
       tick_timer_(node.runtime, node.get_settings().detection.heartbeat_interval,
                   [this] { handle_tick(); }),
@@ -62,6 +66,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
   const proto::MailboxRecord& record = mailbox_.get_record();
   apply_feature_level();
   is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+  are_local_logs_required_ = is_in_sync_durable_ && has_local_logs(record);
   if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
   if (!is_in_sync_durable_ || record.is_disk_log_complete()) {
     disk_log_.start(node_.replica.committed.offset);
@@ -80,6 +85,13 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
 
 void Replicator::request_commit() {
   if (!flush_timer_->is_pending()) flush_timer_->start(Duration::zero());
+}
+
+void Replicator::flush_large_batch() {
+  if (ring_.get_head().offset - get_flushed_position().offset >= kMinEarlyBatchSize &&
+      node_.log_threads.is_active()) {
+    send_records();
+  }
 }
 
 void Replicator::record_host_read() { node_.partner.record_pool_activity(); }
@@ -119,6 +131,9 @@ std::string Replicator::get_mirror_obstacle() const {
     return status.error().message;
   }
   if (std::string bypass = describe_bypass(); !bypass.empty()) return bypass;
+  if (!mirror_ && node_.health.is_resync_deferred()) {
+    return fmt::format("the speed of {} is being probed", node_.get_partner_name());
+  }
   if (!partner->has_mailbox()) {
     return fmt::format("{} cannot read the mailbox", node_.get_partner_name());
   }
@@ -133,6 +148,15 @@ Status Replicator::check_partner_feature_level(const proto::PeerStatus& partner)
                     "{0} runs an older release, which supports feature level {1}, but the mirror "
                     "needs level {2}; upgrade and restart {0}",
                     node_.get_partner_name(), get_feature_level(partner), required_level);
+}
+
+std::string Replicator::get_local_log_obstacle() const {
+  if (!node_.uses_local_logs(mailbox_.get_record()) || !is_in_sync() || !disk_log_.is_running()) {
+    return "";
+  }
+  if (is_local_log_configured()) return local_log_monitor_.get_obstacle();
+  return fmt::format("the pool is at feature level {}; upgrade both of its controllers",
+                     feature_level_);
 }
 
 std::string Replicator::describe_bypass() const {
@@ -181,10 +205,10 @@ Task<> Replicator::record_absent_log_disks() {
   const Duration interval = node_.get_settings().detection.heartbeat_interval;
   co_await sleep_for(node_.runtime, interval);  // The third shelf answers after the majority.
   while (true) {
-    const std::bitset<kShelfCount> recorded(record.excluded_log_shelf_mask());
-    const std::bitset<kShelfCount> absent =
+    const std::bitset<kQuorumShelfCount> recorded(record.excluded_log_shelf_mask());
+    const std::bitset<kQuorumShelfCount> absent =
         disk_log_.find_absent_shelves(record.committed().offset());
-    if (absent == recorded || feature_level_ < kThirdFeatureLevel) {
+    if (absent == recorded || !supports_feature(feature_level_, Feature::kLogGroups)) {
       co_await shelf_condition_.wait(interval);
       continue;
     }
@@ -201,17 +225,18 @@ Task<> Replicator::record_absent_log_disks() {
 
 Task<> Replicator::log_inherited_records() {
   const proto::MailboxRecord& record = mailbox_.get_record();
-  const bool is_sync_enabled = node_.get_settings().journal.sync;
   const uint64_t end_offset = record.committed().offset();
+  // An owner that relies on its local log starts the disk log after the checkpoint.
+  const bool completes_log = node_.get_settings().journal.sync && !record.is_disk_log_complete() &&
+                             get_committed_position() == decode_position(record.checkpoint());
   has_unlogged_records_ = true;
-  is_commit_blocked_ =
-      record.fallback().blocks_commits() || (is_sync_enabled && !record.is_disk_log_complete());
+  is_commit_blocked_ = record.fallback().blocks_commits() || completes_log;
   co_await condition_.wait_until([&] { return disk_log_.get_durable_offset() >= end_offset; });
   if (is_commit_blocked_) {
     record_probe("disk_log.inherited_records_logged");
     update_record([&](proto::MailboxRecord& changed) {
       changed.clear_fallback();
-      changed.set_is_disk_log_complete(is_sync_enabled);
+      if (completes_log) release_local_logs(/*is_complete=*/true, changed);
     });
     co_await mailbox_.wait_until_durable();
     is_commit_blocked_ = false;
@@ -224,6 +249,7 @@ Task<> Replicator::log_inherited_records() {
 Task<> Replicator::run_mirror_states() {
   while (true) {
     if (!mirror_) co_await resynchronize_mirror();
+    if (is_local_log_configured() && !are_local_logs_required_) co_await switch_to_local_logs();
     co_await condition_.wait_until([this] { return !is_mirror_working(); });
     co_await mark_mirror_stale();
     co_await sleep_for(node_.runtime, node_.get_settings().detection.heartbeat_interval);
@@ -240,7 +266,7 @@ Task<> Replicator::resynchronize_mirror() {
   co_await condition_.wait_until([this] {
     const auto* partner = node_.partner.find_standby_status(mailbox_.get_record().epoch());
     return partner != nullptr && partner->has_mailbox() && check_partner_feature_level(*partner) &&
-           describe_bypass().empty();
+           describe_bypass().empty() && !node_.health.is_resync_deferred();
   });
   record_probe("resync.started");
   update_record([this](proto::MailboxRecord& record) {
@@ -270,12 +296,14 @@ Task<> Replicator::resynchronize_mirror() {
   co_await condition_.wait_until([&] {
     return !is_mirror_working() ||
            (mirror_->get_acknowledged_offset() >= mailbox_.get_record().committed().offset() &&
-            (!is_sync_enabled || !has_unlogged_records_));
+            (!is_sync_enabled ||
+             (!has_unlogged_records_ && mailbox_.get_record().is_disk_log_complete())));
   });
   if (!is_mirror_working()) co_return;
   update_record([](proto::MailboxRecord& record) {
     record.set_mirror_state(proto::MIRROR_STATE_IN_SYNC);
     record.clear_fallback();
+    release_local_logs(record.is_disk_log_complete(), record);
   });
   co_await mailbox_.wait_until_durable();
   if (!is_mirror_working()) co_return;
@@ -288,6 +316,36 @@ Task<> Replicator::resynchronize_mirror() {
   inherited_records_task_ = {};
   has_unlogged_records_ = is_commit_blocked_ = false;
   if (!is_sync_enabled) disk_log_.stop();
+  advance_commit();
+}
+
+// Returns early if the mirror fails.
+Task<> Replicator::switch_to_local_logs() {
+  co_await condition_.wait_until([this] {
+    return !is_mirror_working() ||
+           (!has_unlogged_records_ && local_log_monitor_.get_obstacle().empty());
+  });
+  if (!is_mirror_working()) co_return;
+  record_probe("local_log.required");
+  are_local_logs_required_ = true;
+  const uint64_t committed_offset =
+      std::max(get_committed_position().offset, mailbox_.get_record().committed().offset());
+  co_await condition_.wait_until([&] {
+    return !is_mirror_working() ||
+           (get_local_log_offset() >= committed_offset && mirror_->get_local_log().log_id != 0 &&
+            node_.local_log.get_id() != 0);
+  });
+  if (!is_mirror_working()) co_return;
+  update_record([this](proto::MailboxRecord& record) {
+    record.set_is_disk_log_complete(false);
+    record.add_local_log_ids(node_.local_log.get_id());
+    record.add_local_log_ids(mirror_->get_local_log().log_id);
+  });
+  record_probe("local_log.named");
+  co_await mailbox_.wait_until_durable();
+  if (!is_mirror_working()) co_return;
+  record_probe("local_log.replaced_disk_log");
+  disk_log_.stop();
   advance_commit();
 }
 
@@ -306,6 +364,9 @@ Task<> Replicator::mark_mirror_stale() {
   if (!was_logging) disk_log_.start(get_committed_position().offset);
   if (!is_mutation_enabled("stale-mailbox-write")) {
     update_record([&](proto::MailboxRecord& record) {
+      if (pairstore::is_in_sync(record) && has_local_logs(record)) {
+        *record.mutable_local_log_end() = encode_position(get_committed_position());
+      }
       record.set_mirror_state(proto::MIRROR_STATE_STALE);
       if (was_logging) return;
       *record.mutable_disk_log_start() = encode_position(get_committed_position());
@@ -317,7 +378,9 @@ Task<> Replicator::mark_mirror_stale() {
   co_await mailbox_.wait_until_durable();
 
   record_probe("mirror.stale_is_durable");
-  is_mirror_required_ = false;
+  is_mirror_required_ = are_local_logs_required_ = false;
+  node_.local_log.stop();
+  local_log_monitor_.discard_samples();
   mirror_.reset();
   advance_commit();
   callbacks_.request_checkpoint();
@@ -330,35 +393,99 @@ void Replicator::connect_mirror(bool is_continuation) {
   start.set_is_continuation(is_continuation);
   *start.mutable_start() = encode_position(is_continuation ? ring_.get_head() : ring_.get_tail());
   start.set_feature_level(feature_level_);
+  start.set_requests_local_log(is_local_log_configured());
+  if (is_local_log_configured()) {
+    node_.local_log.start(/*is_current=*/are_local_logs_required_,
+                          [this] { handle_mirror_change(); });
+  }
   std::vector<SharedBytes> metadata;
   if (!is_continuation) metadata = node_.replica.state.list_checkpoint_metadata();
   mirror_ = std::make_unique<MirrorSender>(
-      ring_, node_.partner.connect_to_partner(Service::kMirror), start, std::move(metadata),
-      [this] { handle_mirror_change(); });
+      node_.runtime, ring_, node_.partner.connect_to_partner(Service::kMirror), start,
+      std::move(metadata), [this] { handle_mirror_change(); });
 }
 
 void Replicator::handle_mirror_change() {
   if (backlog_limiter_ && mirror_)
     backlog_limiter_->record_mirrored_offset(mirror_->get_acknowledged_offset());
-  if (!is_in_sync() || is_checkpoint_waiting_) condition_.notify_all();
+  const bool is_switching = are_local_logs_required_ && disk_log_.is_running();
+  if (!is_in_sync() || is_checkpoint_waiting_ || is_switching) condition_.notify_all();
   advance_commit();
 }
 
-void Replicator::flush_records() {
-  node_.replica.journal.prefault_ahead_of_head();
-  disk_log_.write_group();
-  const JournalPosition& last_flushed =
-      flushed_positions_.empty() ? get_committed_position() : flushed_positions_.back();
-  if (ring_.get_head() != last_flushed) {
-    flushed_positions_.push_back(ring_.get_head());
-    node_.partner.record_pool_activity();
+bool Replicator::is_local_log_configured() const {
+  return node_.uses_local_logs(mailbox_.get_record()) &&
+         supports_feature(feature_level_, Feature::kLocalLogs);
+}
+
+uint64_t Replicator::get_local_log_offset() const {
+  const proto::MailboxRecord& record = mailbox_.get_record();
+  const LocalLogAck& partner_log = mirror_->get_local_log();
+  // After a handover, the partner may have another log than the one that the record names.
+  if (has_local_logs(record) && !names_local_log(record, partner_log.log_id)) return 0;
+  return std::min(node_.local_log.get_durable_offset(), partner_log.durable_offset);
+}
+
+void Replicator::monitor_local_logs() {
+  if (!is_local_log_configured() || !is_in_sync() || !mirror_->is_accepted()) return;
+  LocalLogAck partner_log = mirror_->get_local_log();
+  if (are_local_logs_required_ && get_local_log_offset() == 0) partner_log.durable_offset = 0;
+  local_log_monitor_.add_sample({.owner_log = describe_local_log(node_.local_log),
+                                 .partner_log = partner_log,
+                                 .mirrored_offset = mirror_->get_acknowledged_offset(),
+                                 .disk_log_latency = disk_log_.get_mean_latency(),
+                                 .are_logs_required = are_local_logs_required_});
+  const std::string& obstacle = local_log_monitor_.get_obstacle();
+  if (are_local_logs_required_ && !obstacle.empty()) {
+    // Only a stale record says where the disk log starts. The resync then keeps that log.
+    drop_mirror(obstacle);
+  } else if (!are_local_logs_required_ && obstacle.empty()) {
+    condition_.notify_all();
   }
+}
+
+void Replicator::flush_records() {
+  select_threads();
   if (std::exchange(is_check_requested_, false)) {
     ++started_check_id_;
     if (!is_in_sync()) mailbox_.start_check(started_check_id_);
   }
-  if (mirror_) mirror_->send_records(started_check_id_, get_committed_position());
+  send_records();
   if (is_mutation_enabled("mirror-wait")) advance_commit();
+}
+
+void Replicator::send_records() {
+  node_.replica.journal.prefault_ahead_of_head();
+  disk_log_.write_group();
+  if (ring_.get_head() != get_flushed_position()) {
+    flushed_positions_.push_back(ring_.get_head());
+    node_.partner.record_pool_activity();
+  }
+  // Read first, so that a parity that is stored during this call is either sent or awaited.
+  const bool is_parity_pending = ring_.get_stable_offset() < ring_.get_head().offset;
+  if (mirror_) mirror_->send_records(started_check_id_, get_committed_position());
+  node_.local_log.write_records(get_committed_position());
+  if (!mirror_ || !is_parity_pending || std::exchange(is_parity_awaited_, true)) return;
+  WorkerLoop& thread = *node_.log_threads.find_log_thread();
+  thread.post_to_worker([this, &thread, lifetime = lifetime_.make_observer()] {
+    thread.post_to_parent([this, lifetime] {
+      if (lifetime.expired()) return;
+      is_parity_awaited_ = false;
+      request_commit();
+    });
+  });
+}
+
+const JournalPosition& Replicator::get_flushed_position() const {
+  return flushed_positions_.empty() ? get_committed_position() : flushed_positions_.back();
+}
+
+void Replicator::select_threads() {
+  LogThreads& threads = node_.log_threads;
+  const JournalPosition& committed = get_committed_position();
+  threads.record_backlog(ring_.get_head().offset - committed.offset,
+                         ring_.get_head().lsn - committed.lsn);
+  if (mirror_) mirror_->select_thread(threads.is_active() ? threads.find_mirror_thread() : nullptr);
 }
 
 uint64_t Replicator::get_commit_limit() const {
@@ -366,6 +493,9 @@ uint64_t Replicator::get_commit_limit() const {
   const bool is_log_required =
       disk_log_.is_running() && (!is_in_sync_durable_ || !is_mutation_enabled("disk-log-wait"));
   uint64_t limit = is_log_required ? disk_log_.get_durable_offset() : ring_.get_head().offset;
+  if (are_local_logs_required_ && !is_mutation_enabled("local-log-wait")) {
+    limit = std::min(limit, get_local_log_offset());
+  }
   if (is_mirror_required_) {
     if (is_mutation_enabled("mirror-wait")) return limit;
     limit = std::min(limit, mirror_->get_acknowledged_offset());
@@ -394,12 +524,19 @@ void Replicator::advance_commit() {
 
 void Replicator::handle_tick() {
   disk_log_.retry_failed_writes();
+  node_.local_log.write_records(get_committed_position());
+  monitor_local_logs();
+  // No generation may fill up while such a prefix takes the space, and only a boundary frees it.
+  if (ring_.get_parity_prefix_size() > ring_.get_capacity() / kMaxParityPrefixDivisor) {
+    callbacks_.request_checkpoint();
+  }
   if (const std::string bypass = describe_bypass(); !bypass.empty()) {
     drop_mirror(bypass);
   } else if (!mirror_) {
     condition_.notify_all();
   }
   if (mirror_) {
+    select_threads();
     mirror_->send_records(started_check_id_, get_committed_position());
     mirror_->handle_tick(node_.get_settings().detection.heartbeat_interval,
                          node_.partner.get_stream_timeout());
@@ -422,6 +559,12 @@ void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> ch
       record_attendance(1 - node_.controller_index, record.takeover_epoch(), record);
     }
     change(record);
+    if (has_local_logs(record) && !pairstore::is_in_sync(record) && !record.has_fallback() &&
+        record.checkpoint().offset() >= record.local_log_end().offset()) {
+      record_probe("local_log.released");
+      release_local_logs(/*is_complete=*/node_.get_settings().journal.sync, record);
+      condition_.notify_all();
+    }
   });
 }
 

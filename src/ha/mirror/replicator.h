@@ -3,6 +3,7 @@
 #include "ha/mailbox/mailbox.h"
 #include "ha/mirror/backlog_limiter.h"
 #include "ha/mirror/disk_log_writer.h"
+#include "ha/mirror/local_log_monitor.h"
 #include "ha/mirror/mirror_sender.h"
 #include "ha/node_context.h"
 #include "pool/replication.h"
@@ -23,8 +24,12 @@ class Replicator final : public Replication {
 
   // Starts in the state of the mailbox's record, which must have a majority.
   Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks callbacks);
+  Replicator(const Replicator&) = delete;
+  Replicator& operator=(const Replicator&) = delete;
+  ~Replicator() override { node_.local_log.stop(); }
 
   void request_commit() override;
+  void flush_large_batch() override;
   [[nodiscard]] const JournalPosition& get_committed_position() const override {
     return node_.replica.committed;
   }
@@ -38,6 +43,9 @@ class Replicator final : public Replication {
   [[nodiscard]] bool is_in_sync() const { return is_in_sync_durable_ && is_mirror_working(); }
   // Returns why the mirror is not in sync, or an empty string if it is.
   [[nodiscard]] std::string get_mirror_obstacle() const;
+  // Returns why an in_sync pool does not use the local logs that journal.log selects, or an empty
+  // string.
+  [[nodiscard]] std::string get_local_log_obstacle() const;
   [[nodiscard]] bool is_disk_log_failing() const { return disk_log_.is_failing(); }
   [[nodiscard]] bool has_log_write_error(size_t shelf_index) const {
     return disk_log_.has_write_error(shelf_index);
@@ -54,6 +62,7 @@ class Replicator final : public Replication {
   Task<> record_absent_log_disks();
   Task<> run_mirror_states();
   Task<> resynchronize_mirror();
+  Task<> switch_to_local_logs();
   Task<> mark_mirror_stale();
   void apply_feature_level();
   [[nodiscard]] Status check_partner_feature_level(const proto::PeerStatus& partner) const;
@@ -63,8 +72,15 @@ class Replicator final : public Replication {
   void connect_mirror(bool is_continuation);
   [[nodiscard]] bool is_mirror_working() const { return mirror_ && !mirror_->get_failure(); }
   void handle_mirror_change();
+  [[nodiscard]] bool is_local_log_configured() const;
+  // Both local logs hold every live record before this offset. Requires a mirror.
+  [[nodiscard]] uint64_t get_local_log_offset() const;
+  void monitor_local_logs();
 
   void flush_records();
+  void send_records();
+  [[nodiscard]] const JournalPosition& get_flushed_position() const;
+  void select_threads();
   [[nodiscard]] uint64_t get_commit_limit() const;
   void advance_commit();
   void handle_tick();
@@ -88,12 +104,16 @@ class Replicator final : public Replication {
   bool is_commit_blocked_ = false;
   // True whenever a shelf majority could show in_sync.
   bool is_mirror_required_ = false;
+  // True whenever a shelf majority could show that the local logs have every commit.
+  bool are_local_logs_required_ = false;
+  LocalLogMonitor local_log_monitor_;
   // While the partner catches up: the committed offset when it accepted the connection.
   std::optional<uint64_t> catch_up_base_offset_;
   bool is_checkpoint_waiting_ = false;
   std::deque<JournalPosition> flushed_positions_;  // After the committed position.
   uint64_t started_check_id_ = 0;
   bool is_check_requested_ = false;
+  bool is_parity_awaited_ = false;
   std::unique_ptr<Timer> flush_timer_;
   PeriodicTimer tick_timer_;
   Condition condition_;
@@ -101,6 +121,7 @@ class Replicator final : public Replication {
   Task<> inherited_records_task_;
   Task<> absent_log_disks_task_;
   Task<> task_;
+  LifetimeGuard lifetime_;
 };
 
 }  // namespace pairstore

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ha/ownership_record.h"
+#include "ha/recovery/local_log_recovery.h"
 #include "ha/takeover.h"
 #include "journal/position_encoding.h"
 
@@ -57,10 +58,23 @@ Status check_partner_not_needed(const NodeContext& node, const proto::MailboxRec
     return make_partner_wait_error(node,
                                    fmt::format("the journal of {} may be old", node.get_name()));
   }
+  // A copy that lacks only the writes after the mailbox's committed position looks current. Without
+  // the disk log, only the partner's own journal shows those.
+  if (has_local_logs(record) && has_current_journal_id(node, record) &&
+      partner->journal_id() != get_other_journal_id(record, node.get_name())) {
+    return make_partner_wait_error(
+        node, fmt::format("the journal of {} may be old, and {} has lost its local log",
+                          node.get_name(), node.get_partner_name()));
+  }
+  if (Status status = check_mirrored_records(node, record); !status) return status;
   // An owner journals each record before it sends it.
   const JournalPosition& head = node.replica.get_ring().get_head();
-  if (!record.is_disk_log_complete() && record.current_owner() == node.get_name() &&
-      decode_position(partner->journal_head()) > head) {
+  const bool is_older = has_local_logs(record)
+                            ? find_partner_position(node, record) > head
+                            : !record.is_disk_log_complete() &&
+                                  record.current_owner() == node.get_name() &&
+                                  decode_position(partner->journal_head()) > head;
+  if (is_older) {
     return make_partner_wait_error(
         node, fmt::format("the journal of {} is an old copy that ends at LSN {}", node.get_name(),
                           head.lsn));

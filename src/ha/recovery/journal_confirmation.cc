@@ -12,7 +12,7 @@ namespace {
 size_t count_replaced_log_disks(const ShelfReservation& reservation,
                                 const proto::MailboxRecord& record) {
   size_t disk_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const uint64_t disk_id = reservation.get_log_disk_id(index);
     if (disk_id != 0 && !is_log_disk_valid(record, index, disk_id)) ++disk_count;
   }
@@ -38,7 +38,8 @@ bool is_confirmed_by_partner(const NodeContext& node, const proto::MailboxRecord
 
 Task<bool> confirm_journal_without_log(const NodeContext& node, const ShelfReservation& reservation,
                                        const proto::MailboxRecord& record) {
-  if (get_feature_level(record) < kFourthFeatureLevel || !has_current_journal_id(node, record) ||
+  if (!supports_feature(record, Feature::kReplacedLogDisks) ||
+      !has_current_journal_id(node, record) ||
       count_replaced_log_disks(reservation, record) < kShelfMajority) {
     co_return false;
   }

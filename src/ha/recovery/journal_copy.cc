@@ -230,23 +230,33 @@ std::optional<ParityDescriptor> JournalCopy::find_parity_descriptor(uint64_t end
       find_bytes(end_offset - kSectorSize, kSectorSize).value_or(ByteSpan()), end_offset);
 }
 
-Task<bool> JournalCopy::try_repair_group(ParityDescriptor descriptor) {
-  if (descriptor.end_offset - descriptor.begin_offset > ring_->get_capacity()) co_return false;
+Task<JournalCopy::GroupSectorFinder> JournalCopy::load_group(ParityDescriptor descriptor) {
   const uint64_t tail_block_offset = align_down(ring_->get_tail().offset, kBlockSize);
   const uint64_t prefix_offset =
       std::min(align_down(descriptor.begin_offset, kBlockSize), tail_block_offset);
   // A checkpoint can end inside the group. A lane's digest rejects bytes of a later lap.
-  const Bytes prefix = co_await read_checkpointed_blocks(prefix_offset, tail_block_offset);
-  if (!prefix.empty() && !is_reachable()) co_return false;
-  co_await load_bytes(std::max(descriptor.begin_offset, tail_block_offset), descriptor.end_offset,
-                      descriptor.end_offset);
-  std::map<uint64_t, Bytes> sectors =
-      rebuild_wrong_sectors(descriptor, [&](uint64_t offset) -> std::optional<ByteSpan> {
-        if (offset >= tail_block_offset) return find_bytes(offset, kSectorSize);
-        if (has_unreadable_block(offset, offset + kSectorSize)) return std::nullopt;
-        return ByteSpan(prefix).subspan(offset - prefix_offset, kSectorSize);
-      });
-  sectors.erase(sectors.begin(), sectors.lower_bound(tail_block_offset));
+  Bytes prefix;
+  if (descriptor.end_offset - descriptor.begin_offset <= ring_->get_capacity()) {
+    prefix = co_await read_checkpointed_blocks(prefix_offset, tail_block_offset);
+    if (!reader_) prefix.clear();
+    co_await load_bytes(std::max(descriptor.begin_offset, tail_block_offset), descriptor.end_offset,
+                        descriptor.end_offset);
+  }
+  GroupSectorFinder find_sector =
+      [this, tail_block_offset, prefix_offset,
+       prefix = std::move(prefix)](uint64_t offset) -> std::optional<ByteSpan> {
+    if (offset >= tail_block_offset) return find_bytes(offset, kSectorSize);
+    if (prefix.empty() || has_unreadable_block(offset, offset + kSectorSize)) return std::nullopt;
+    return ByteSpan(prefix).subspan(offset - prefix_offset, kSectorSize);
+  };
+  co_return find_sector;
+}
+
+Task<bool> JournalCopy::try_repair_group(ParityDescriptor descriptor) {
+  const auto find_sector = co_await load_group(descriptor);
+  std::map<uint64_t, Bytes> sectors = rebuild_wrong_sectors(descriptor, find_sector);
+  sectors.erase(sectors.begin(),
+                sectors.lower_bound(align_down(ring_->get_tail().offset, kBlockSize)));
   for (const auto& [offset, sector] : sectors) {
     copy_into(buffer_->get_bytes().subspan(offset % ring_->get_capacity()), sector);
   }
@@ -267,14 +277,14 @@ Task<LogDisks> open_log_disks(const NodeContext& node, ShelfReservation& reserva
   // The third shelf answers a moment after the majority.
   const TimePoint deadline =
       node.runtime.get_time() + node.get_settings().detection.heartbeat_interval;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     while (!reservation.get_shelf_state(index) && node.runtime.get_time() < deadline) {
       co_await sleep_for(node.runtime, kPeerPollInterval);
     }
   }
   const JournalRing& ring = node.replica.get_ring();
   LogDisks disks;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const uint64_t disk_id = reservation.get_log_disk_id(index);
     JournalCopy::Reader reader;
     if (disk_id != 0) {

@@ -21,6 +21,8 @@ class JournalCopy {
   // Like a Reader, but with ShelfOpcode::kSearchLog. Returns the number of bytes stored.
   using Searcher = std::function<Task<Result<size_t>>(uint64_t offset, MutableByteSpan destination,
                                                       LsnRange lsns)>;
+  // A SectorFinder that owns its state.
+  using GroupSectorFinder = std::function<std::optional<ByteSpan>(uint64_t offset)>;
 
   // The memory of ring itself, which needs no loading.
   explicit JournalCopy(const JournalRing& ring);
@@ -52,6 +54,9 @@ class JournalCopy {
   [[nodiscard]] bool has_unreadable_block(uint64_t begin_offset, uint64_t end_offset) const;
   // Returns nullopt unless a group with parity ends at end_offset, and its last sector is loaded.
   [[nodiscard]] std::optional<ParityDescriptor> find_parity_descriptor(uint64_t end_offset) const;
+  // Loads a group, and returns a finder for its sectors, also those before the ring's tail. It is
+  // valid as long as this object.
+  Task<GroupSectorFinder> load_group(ParityDescriptor descriptor);
   // Rebuilds the wrong sectors of a group in memory, and returns true if there were any from the
   // block of the ring's tail on. Requires a remote copy.
   Task<bool> try_repair_group(ParityDescriptor descriptor);

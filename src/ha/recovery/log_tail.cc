@@ -30,7 +30,8 @@ struct TailBounds {
   uint64_t capacity;
   uint64_t offset_limit;
   bool uses_fallback;  // required is the fallback, not the committed position.
-  std::bitset<kShelfCount> excluded_shelves;
+  std::bitset<kQuorumShelfCount> excluded_shelves;
+  bool has_pipelined_groups;
 };
 
 // What one log disk holds beyond the chain.
@@ -68,7 +69,8 @@ TailBounds make_tail_bounds(const JournalRing& ring, const proto::MailboxRecord&
           .capacity = ring.get_capacity(),
           .offset_limit = ring.get_offset_limit(),
           .uses_fallback = uses_fallback,
-          .excluded_shelves = uses_fallback ? 0 : record.excluded_log_shelf_mask()};
+          .excluded_shelves = uses_fallback ? 0 : record.excluded_log_shelf_mask(),
+          .has_pipelined_groups = supports_feature(record, Feature::kPipelinedGroups)};
 }
 
 bool is_later_record(const RecordHeader& header, uint64_t offset, const TailBounds& bounds) {
@@ -95,6 +97,18 @@ bool is_group_end(const RecordHeader& header, uint64_t end_offset, const TailBou
          header.epoch >= bounds.takeover_epoch && end_offset % bounds.capacity != 0;
 }
 
+// True if the groups that end after the head show that its successor was durable. Unless groups are
+// pipelined, the owner ends one only while fewer than kMaxOutstandingGroupCount are not durable.
+bool shows_durable_group(size_t group_count, uint64_t durable_offset, const TailBounds& bounds) {
+  return durable_offset > bounds.head.offset ||
+         (!bounds.has_pipelined_groups && group_count > kMaxOutstandingGroupCount);
+}
+
+bool is_scan_complete(const LogTail& tail, const TailBounds& bounds) {
+  return tail.group_end_lsns.size() > kMaxOutstandingGroupCount &&
+         shows_durable_group(tail.group_end_lsns.size(), tail.durable_offset, bounds);
+}
+
 // Loads what is searched for a flipped bit, and the next header, whose LSN can be damaged.
 Task<> load_next_record(JournalCopy& copy, JournalPosition head) {
   co_await copy.load_bytes(head.offset, head.offset + sizeof(RecordHeader));
@@ -111,8 +125,7 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
   LogTail tail;
   uint64_t end_offset = bounds.head.offset + kMaxDamagedRangeSize;
   for (uint64_t offset = bounds.required.offset;
-       offset < std::min(end_offset, bounds.offset_limit) &&
-       tail.group_end_lsns.size() <= kMaxOutstandingGroupCount;
+       offset < std::min(end_offset, bounds.offset_limit) && !is_scan_complete(tail, bounds);
        offset += kRecordAlignment) {
     if (copy.needs_load(offset, offset + sizeof(RecordHeader))) {
       if (copy.may_have_header(offset)) co_await copy.search_headers(offset, end_offset);
@@ -160,7 +173,7 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
   std::vector<Task<LogTail>> scans;
   for (LogDisk& disk : disks) scans.push_back(scan_log_tail(disk.copy, bounds));
   TailSummary summary;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     LogTail tail = co_await scans[index];
     summary.group_end_lsns.merge(tail.group_end_lsns);
     summary.durable_offset = std::max(summary.durable_offset, tail.durable_offset);
@@ -172,8 +185,8 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
     summary.has_flipped_copy = summary.has_flipped_copy || tail.has_flipped_bit;
   }
   // The search of a payload is slow, and matters only if the record may be committed.
-  for (size_t index = 0; index < kShelfCount && summary.possible_copy_count >= kShelfMajority &&
-                         !summary.has_flipped_copy;
+  for (size_t index = 0; index < kQuorumShelfCount &&
+                         summary.possible_copy_count >= kShelfMajority && !summary.has_flipped_copy;
        ++index) {
     const JournalCopy& copy = disks[index].copy;
     const std::optional<RecordHeader> header = copy.find_header(bounds.head.offset);
@@ -258,7 +271,8 @@ Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& di
                     valid_count, record.current_owner());
 }
 
-bool covers_every_commit(const proto::MailboxRecord& record, std::bitset<kShelfCount> shelves) {
+bool covers_every_commit(const proto::MailboxRecord& record,
+                         std::bitset<kQuorumShelfCount> shelves) {
   shelves |= record.excluded_log_shelf_mask();
   return shelves.count() >= kShelfMajority;
 }
@@ -266,8 +280,8 @@ bool covers_every_commit(const proto::MailboxRecord& record, std::bitset<kShelfC
 Status check_log_end_readable(const NodeContext& node, const proto::MailboxRecord& record,
                               const LogDisks& disks) {
   const JournalPosition& head = node.replica.get_ring().get_head();
-  std::bitset<kShelfCount> checked_shelves;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  std::bitset<kQuorumShelfCount> checked_shelves;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const JournalCopy& copy = disks[index].copy;
     checked_shelves[index] =
         disks[index].is_valid && copy.is_reachable() &&
@@ -297,7 +311,7 @@ Task<> search_log_tails(LogDisks& disks, uint64_t offset) {
 
 Task<bool> try_repair_log_tails(const NodeContext& node, const proto::MailboxRecord& record,
                                 LogDisks& disks, JournalPosition required) {
-  if (get_feature_level(record) < kFourthFeatureLevel) co_return false;
+  if (!supports_feature(record, Feature::kLogParity)) co_return false;
   const TailBounds bounds = make_tail_bounds(node.replica.get_ring(), record, required);
   std::vector<Task<bool>> repairs;
   for (LogDisk& disk : disks) repairs.push_back(try_repair_log_tail(disk.copy, bounds));
@@ -328,11 +342,8 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
         next_lsn, fmt::join(tails.absent_shelf_names, " or "), node.get_partner_name(),
         record.current_owner());
   }
-  // The owner ends a group only while fewer than kMaxOutstandingGroupCount others are not durable.
-  const bool has_durable_group = tails.durable_offset > bounds.head.offset ||
-                                 tails.group_end_lsns.size() > kMaxOutstandingGroupCount;
-  if (has_durable_group || (may_be_committed && tails.has_flipped_copy) ||
-      has_committed_later_record(node, record)) {
+  if (shows_durable_group(tails.group_end_lsns.size(), tails.durable_offset, bounds) ||
+      (may_be_committed && tails.has_flipped_copy) || has_committed_later_record(node, record)) {
     record_probe("recovery.log_damaged");
     co_return make_error(
         ErrorCode::kDataLoss,

@@ -12,7 +12,8 @@ Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& di
 
 // True if each record that was committed after record.committed() went to one of these shelves.
 // Requires that record is the newest of a mailbox majority.
-bool covers_every_commit(const proto::MailboxRecord& record, std::bitset<kShelfCount> shelves);
+bool covers_every_commit(const proto::MailboxRecord& record,
+                         std::bitset<kQuorumShelfCount> shelves);
 
 // Even a current journal can have been rolled back without a reboot. Fails with kDataLoss if two
 // log disks were replaced, or cannot be read at the head of the replica's ring.

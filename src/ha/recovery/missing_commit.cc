@@ -33,7 +33,7 @@ CommitReceipts list_local_receipts(const NodeContext& node, const proto::Mailbox
 const std::string& get_receipt_node_name(const NodeContext& node, const CommitReceipt& receipt) {
   const PairConfig& pair = node.pool.get_pair();
   if (receipt.node_index < kControllerCount) return pair.controllers[receipt.node_index].name;
-  return pair.shelves[(receipt.node_index - kControllerCount) % kShelfCount].name;
+  return pair.shelves[(receipt.node_index - kControllerCount) % kQuorumShelfCount].name;
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::MailboxRecord&
 
 CommitReceipts list_shelf_receipts(const ShelfStates& shelves) {
   CommitReceipts receipts;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (const auto& state = shelves[index]) receipts.push_back(make_shelf_receipt(index, *state));
   }
   return receipts;

@@ -11,6 +11,9 @@ namespace {
 // Each of the 2^8 combinations of this many parts matches a wrong CRC with a probability of 2^-32.
 constexpr size_t kMaxPartCount = 8;
 
+// The end of a record's group is searched up to this far after the record.
+constexpr uint64_t kMaxDescriptorDistance = 16 * kMiB;
+
 struct RecordPart {
   size_t start;
   size_t size;
@@ -69,20 +72,55 @@ void add_matching_combinations(ByteSpan first, ByteSpan second, const JournalPos
   }
 }
 
+// Returns the first descriptor that copy has after the record, if it is that of the record's group.
+Task<std::optional<ParityDescriptor>> find_group_descriptor(JournalCopy& copy, uint64_t offset,
+                                                            uint64_t size) {
+  const uint64_t max_offset = offset + size + kMaxDescriptorDistance;
+  for (uint64_t end_offset = align_up(offset + size, kBlockSize); end_offset <= max_offset;
+       end_offset += kBlockSize) {
+    co_await copy.load_bytes(end_offset - kBlockSize, end_offset, max_offset);
+    if (const auto descriptor = copy.find_parity_descriptor(end_offset)) {
+      co_return descriptor->begin_offset <= offset ? descriptor : std::nullopt;
+    }
+  }
+  co_return std::nullopt;
+}
+
+// If the same part is broken in both copies, a wrong combination can match the 32-bit CRC. The
+// group's digests have 64 bits. One descriptor that accepts the record suffices, because the other
+// can be damaged.
+Task<bool> is_rejected_by_group(std::array<JournalCopy*, 2> copies, uint64_t offset,
+                                ByteSpan verified_bytes) {
+  bool is_rejected = false;
+  for (JournalCopy* copy : copies) {
+    const std::optional<ParityDescriptor> descriptor =
+        co_await find_group_descriptor(*copy, offset, verified_bytes.size());
+    if (!descriptor) continue;
+    const auto find_first_sector = co_await copies[0]->load_group(*descriptor);
+    const auto find_second_sector = co_await copies[1]->load_group(*descriptor);
+    is_rejected = do_digests_reject_bytes(*descriptor, offset, verified_bytes, find_first_sector,
+                                          find_second_sector);
+    if (!is_rejected) break;
+  }
+  co_return is_rejected;
+}
+
 }  // namespace
 
 Task<Result<bool>> try_append_spliced_record(Clock& clock, std::span<JournalCopy* const> copies,
                                              JournalRing& ring) {
   const JournalPosition head = ring.get_head();
   std::vector<Bytes> matches;
-  for (const JournalCopy* first : copies) {
+  std::array<JournalCopy*, 2> sources{};  // Of the first match.
+  for (JournalCopy* first : copies) {
     const std::optional<RecordHeader> header = first->find_header(head.offset);
     if (!header || !is_successor(*header, head)) continue;
     const uint64_t size = get_record_size(header->get_payload_size());
     const std::optional<ByteSpan> first_bytes = first->find_bytes(head.offset, size);
     if (!first_bytes) continue;
-    for (const JournalCopy* second : copies) {
+    for (JournalCopy* second : copies) {
       const std::optional<ByteSpan> second_bytes = second->find_bytes(head.offset, size);
+      if (matches.empty()) sources = {first, second};
       if (second_bytes) add_matching_combinations(*first_bytes, *second_bytes, head, matches);
       if (size << kMaxPartCount >= kScanBytesPerYield) co_await yield_to_event_loop(clock);
     }
@@ -94,7 +132,10 @@ Task<Result<bool>> try_append_spliced_record(Clock& clock, std::span<JournalCopy
                          "run `pairstore takeover` with --accept-data-loss",
                          head.lsn + 1);
   }
-  co_return !matches.empty() && ring.try_append_copy(matches.front());
+  if (matches.empty()) co_return false;
+  const bool is_rejected = co_await is_rejected_by_group(sources, head.offset,
+                                                         get_verified_bytes(matches.front(), head));
+  co_return !is_rejected && ring.try_append_copy(matches.front());
 }
 
 }  // namespace pairstore

@@ -5,8 +5,9 @@
 
 namespace pairstore {
 
-// Appends the successor of the ring's head if parts of two copies match its CRC. Considers only the
-// bytes that are loaded. Fails with kDataLoss if different records match.
+// Appends the successor of the ring's head if parts of two copies match its CRC, and the digests of
+// its group do not reject them. Combines only the bytes that are loaded. Fails with kDataLoss if
+// different records match.
 Task<Result<bool>> try_append_spliced_record(Clock& clock, std::span<JournalCopy* const> copies,
                                              JournalRing& ring);
 

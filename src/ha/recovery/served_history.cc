@@ -32,7 +32,7 @@ void set_epoch_end(std::span<const JournalPosition> epoch_ends, proto::ServedEpo
 
 void reset_attendance(Epoch epoch, proto::MailboxRecord& record) {
   record.clear_attended_epochs();
-  record.mutable_attended_epochs()->Resize(kControllerCount + kShelfCount, epoch);
+  record.mutable_attended_epochs()->Resize(kControllerCount + kQuorumShelfCount, epoch);
 }
 
 void record_adopted_attendance(const proto::MailboxRecord& adopted, const NewOwner& owner,
@@ -76,7 +76,7 @@ bool is_of_forgotten_epoch(const proto::MailboxRecord& record, const CommitRecei
 void append_served_epoch(const proto::MailboxRecord& adopted, const NewOwner& owner,
                          proto::MailboxRecord& record) {
   auto& epochs = *record.mutable_served_epochs();
-  if (get_feature_level(adopted) < kFourthFeatureLevel) return;
+  if (!supports_feature(adopted, Feature::kServedHistory)) return;
   if (record.data_generation() != adopted.data_generation() || owner.epoch_ends.empty()) {
     epochs.Clear();
     reset_attendance(record.takeover_epoch(), record);
@@ -84,8 +84,10 @@ void append_served_epoch(const proto::MailboxRecord& adopted, const NewOwner& ow
     if (epochs.empty()) epochs.Add()->set_epoch(adopted.takeover_epoch());
     const bool is_same_owner = adopted.current_owner() == record.current_owner();
     // An owner journals each record before it sends it, so these records were in both journals.
-    epochs.rbegin()->set_are_mirrored_records_committed(
-        is_in_sync(adopted) && !adopted.is_disk_log_complete() && is_same_owner);
+    // It need not have synced them to its local log.
+    epochs.rbegin()->set_are_mirrored_records_committed(is_in_sync(adopted) &&
+                                                        !adopted.is_disk_log_complete() &&
+                                                        !has_local_logs(adopted) && is_same_owner);
     // Only a running mirror takes the pool without reading the log disks.
     epochs.rbegin()->set_are_logged_records_adopted(is_same_owner || !owner.committed);
     // A takeover can also adopt uncommitted records that the previous one did not find.
@@ -108,7 +110,7 @@ void record_attendance(size_t node_index, Epoch epoch, proto::MailboxRecord& rec
 
 std::optional<CommitReceipt> make_commit_receipt(const proto::MailboxRecord& record,
                                                  const JournalPosition& position) {
-  if (get_feature_level(record) < kFourthFeatureLevel || position.lsn == 0) return std::nullopt;
+  if (!supports_feature(record, Feature::kServedHistory) || position.lsn == 0) return std::nullopt;
   CommitReceipt receipt{.epoch = position.epoch, .lsn = position.lsn};
   // The list starts at the first takeover after the feature level has been raised.
   if (record.served_epochs().empty() && position.epoch == record.takeover_epoch()) return receipt;

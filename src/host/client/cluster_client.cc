@@ -36,6 +36,7 @@ void add_search_result(SearchState& search, const PoolLocator& pool,
         pool, info.id(), info.name(), info.size_bytes(), info.is_read_only(), info.identity()};
     search.result->access = info.access();
     search.result->writer_change_count = info.writer_change_count();
+    search.result->has_single_writers = info.has_single_writers();
     for (const auto& writer : info.access().writers()) {
       search.result->writers.push_back(get_stored_identity(writer, writer.name()));
     }

@@ -22,7 +22,11 @@ struct VolumeDescription {
   proto::VolumeIdentity identity;
   std::vector<WriterIdentity> writers;  // For a registered host, only its own.
   proto::VolumeAccess access;
+  // See proto::VolumeInfo.
   uint64_t writer_change_count = 0;
+  bool has_single_writers = false;
+  // Set by the caller, for a snapshot whose export also describes its changes.
+  std::optional<proto::SnapshotComparison> comparison;
 };
 
 using VolumeLocator = Task<Result<PoolLocator>> (*)(Clock&, const ClusterConfig&, std::string);

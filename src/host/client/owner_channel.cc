@@ -24,6 +24,7 @@ OwnerChannel::OwnerChannel(Runtime& runtime, const PoolLocator& pool, Callbacks 
       pool_(pool),
       callbacks_(std::move(callbacks)),
       host_timeout_(pool.get_settings().detection.host_timeout),
+      read_connections_(runtime, make_read_callbacks()),
       tick_timer_(runtime, host_timeout_ / kTicksPerHostTimeout, [this] { handle_tick(); }) {
   for (Path& path : paths_) {
     path.reconnect_timer = runtime.create_timer([this, &path] { reconnect_path(path); });
@@ -34,9 +35,28 @@ OwnerChannel::OwnerChannel(Runtime& runtime, const PoolLocator& pool, Callbacks 
   }
 }
 
-void OwnerChannel::send_request(const HostRequest& request, ByteSpan payload) {
+ReadConnections::Callbacks OwnerChannel::make_read_callbacks() {
+  return {.open_connection = [this]() -> std::unique_ptr<Connection> {
+            // A session belongs to the credential of its connection.
+            if (is_relayed() || owner_path_->credential_id != principal_.credential_id) {
+              return nullptr;
+            }
+            return connect_to_controller(get_owner_index(), Service::kHost);
+          },
+          .is_current_owner =
+              [this](const proto::OwnerAnnouncement& announcement) {
+                return announcement.is_owner() && announcement.epoch() == epoch_ &&
+                       announcement.pool_uuid() == pool_uuid_;
+              },
+          .on_reply = std::bind_front(&OwnerChannel::handle_reply, this),
+          .on_failure = [this] { callbacks_.on_read_connection_failure(); }};
+}
+
+bool OwnerChannel::send_request(const HostRequest& request, ByteSpan payload) {
+  if (request.opcode == HostOpcode::kRead && read_connections_.try_send_read(request)) return true;
   owner_path_->connection->send_frame(FrameType::kHostRequest,
                                       {view_struct_bytes(request), payload});
+  return false;
 }
 
 // A controller counts a path only once it knows its client ID, and planned operations wait for
@@ -60,6 +80,7 @@ void OwnerChannel::reject_reply(Error error) {
 void OwnerChannel::close() {
   is_closed_ = true;
   owner_path_ = nullptr;
+  read_connections_.close_connections();
   for (Path& path : paths_) {
     path.connection.reset();
     path.reconnect_timer->cancel();
@@ -92,12 +113,16 @@ std::string OwnerChannel::describe_stall() const {
   return fmt::format("{} and {}", describe_path(paths_[0]), describe_path(paths_[1]));
 }
 
-void OwnerChannel::connect_path(Path& path, size_t first_hop_index, Service service) {
-  Endpoint endpoint = get_controller_endpoint(pool_, first_hop_index);
+std::unique_ptr<Connection> OwnerChannel::connect_to_controller(size_t index, Service service) {
+  Endpoint endpoint = get_controller_endpoint(pool_, index);
   endpoint.principal = principal_;
   endpoint.secret = secret_;
+  return open_connection(runtime_, runtime_, endpoint, service);
+}
+
+void OwnerChannel::connect_path(Path& path, size_t first_hop_index, Service service) {
   path.credential_id = principal_.credential_id;
-  path.connection = open_connection(runtime_, runtime_, endpoint, service);
+  path.connection = connect_to_controller(first_hop_index, service);
   path.connection->set_callbacks(
       {.on_frame = [this, &path](FrameType type, ByteSpan body) { handle_frame(path, type, body); },
        .on_close = [this, &path](const Error& error) { handle_close(path, error); },
@@ -128,9 +153,7 @@ void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
   if (type == FrameType::kHostReply) {
     if (const auto reply = consume_struct<HostReply>(body)) {
       // A request that was sent on another path is resent to the owner, which answers it too.
-      if (&path != owner_path_) return;
-      committed_lsn_ = std::max(committed_lsn_, reply->committed_lsn);
-      callbacks_.on_reply(*reply, body);
+      if (&path == owner_path_) handle_reply(*reply, body);
       return;
     }
   } else if (type == FrameType::kOwnerAnnouncement) {
@@ -142,6 +165,11 @@ void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
   path.connection->close_with_error(
       {ErrorCode::kProtocolError, fmt::format("frame of type {} and {} bytes is invalid for a host",
                                               std::to_underlying(type), body.size())});
+}
+
+void OwnerChannel::handle_reply(const HostReply& reply, ByteSpan payload) {
+  committed_lsn_ = std::max(committed_lsn_, reply.committed_lsn);
+  callbacks_.on_reply(reply, payload);
 }
 
 void OwnerChannel::handle_announcement(Path& path, proto::OwnerAnnouncement announcement) {
@@ -243,6 +271,7 @@ void OwnerChannel::handle_tick() {
       send_keepalive(path);
     }
   }
+  read_connections_.handle_tick(interval, host_timeout_);
   if (!is_closed_) update_relay();
 }
 
@@ -263,6 +292,7 @@ void OwnerChannel::select_owner_path(bool is_new_epoch) {
   });
   const Path* previous_path = std::exchange(owner_path_, found == paths_.end() ? nullptr : found);
   update_relay();
+  if (is_new_epoch || owner_path_ != previous_path) read_connections_.close_connections();
   if (owner_path_ && (is_new_epoch || owner_path_ != previous_path)) {
     if (is_relayed()) record_probe("client.relayed");
     callbacks_.on_new_owner();

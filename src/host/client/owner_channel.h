@@ -6,6 +6,7 @@
 #include <string>
 
 #include "config/cluster_config.h"
+#include "host/client/read_connections.h"
 #include "protocol/connection.h"
 #include "protocol/host.pb.h"
 #include "protocol/host_protocol.h"
@@ -22,6 +23,8 @@ class OwnerChannel {
     // There is a new owner, epoch or connection. Earlier requests may never be answered.
     Callback<> on_new_owner;
     Callback<const HostReply&, ByteSpan /*payload*/> on_reply;
+    // The reads for which send_request() has returned true may never be answered.
+    Callback<> on_read_connection_failure;
     // The failure is permanent, and the channel has closed.
     Callback<const Error&> on_failure;
   };
@@ -38,7 +41,8 @@ class OwnerChannel {
   [[nodiscard]] const proto::OwnerAnnouncement& get_owner_announcement() const {
     return *owner_path_->announcement;
   }
-  void send_request(const HostRequest& request, ByteSpan payload);
+  // Returns true if it is a read that has taken one of the ReadConnections.
+  bool send_request(const HostRequest& request, ByteSpan payload);
   // Replaces the connection to the owner, which has sent an invalid reply.
   void reject_reply(Error error);
   void set_keepalive_client_id(ClientId client_id);
@@ -77,6 +81,9 @@ class OwnerChannel {
     TimePoint avoidance_end_time;  // Until then it stays closed while a relay replaces it.
   };
 
+  std::unique_ptr<Connection> connect_to_controller(size_t index, Service service);
+  ReadConnections::Callbacks make_read_callbacks();
+  void handle_reply(const HostReply& reply, ByteSpan payload);
   void connect_path(Path& path, size_t first_hop_index, Service service);
   void reconnect_path(Path& path);
   void handle_frame(Path& path, FrameType type, ByteSpan body);
@@ -101,6 +108,7 @@ class OwnerChannel {
   Duration host_timeout_;
   std::array<Path, kControllerCount + 1> paths_;
   Path* owner_path_ = nullptr;
+  ReadConnections read_connections_;  // Beside owner_path_.
   Epoch epoch_ = 0;
   uint64_t data_generation_ = 0;
   std::string pool_uuid_;  // The first that an owner has announced.

@@ -82,8 +82,8 @@ class SessionClient final : public PoolClient {
     });
   }
 
-  void set_resumption_handler(Callback<> on_resumption) override {
-    on_resumption_ = std::move(on_resumption);
+  void add_resumption_handler(Callback<> on_resumption) override {
+    resumption_handlers_.push_back(std::move(on_resumption));
   }
 
   void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
@@ -140,8 +140,11 @@ class SessionClient final : public PoolClient {
   }
 
   Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {
-    const Purpose purpose =
-        query.has_locate_volume_id() ? Purpose::kUserRequest : Purpose::kSessionlessQuery;
+    const Purpose purpose = query.has_locate_volume_id() || query.has_compare_snapshots() ||
+                                    query.replication().has_describe() ||
+                                    query.has_register_copier()
+                                ? Purpose::kUserRequest
+                                : Purpose::kSessionlessQuery;
     if (purpose == Purpose::kUserRequest) start_session();
     const auto reply =
         co_await exchange_message(HostOpcode::kMoveQuery, query.SerializeAsString(), purpose);
@@ -258,12 +261,16 @@ class SessionClient final : public PoolClient {
     return exchange_message(HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
   }
 
+  void report_resumption() {
+    for (Callback<>& on_resumption : resumption_handlers_) on_resumption();
+  }
+
   Task<Status> resume_writes() {
     const ClientId client_id = get_statistics().client_id;
     dispatcher_.set_session(client_id, /*is_ready=*/false);
     const auto reply = co_await send_resume_command();
     if (!reply) co_return forward_error(reply);
-    if (on_resumption_) on_resumption_();
+    report_resumption();
     dispatcher_.set_session(client_id, /*is_ready=*/true);
     co_return Status();
   }
@@ -354,7 +361,7 @@ class SessionClient final : public PoolClient {
       if (!reply) co_return forward_error(reply);
       dispatcher_.resolve_writes_in_doubt(grant->expired_results());
     }
-    if (on_resumption_ && grant->client_id() != first_client_id_) on_resumption_();
+    if (grant->client_id() != first_client_id_) report_resumption();
     dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
     co_return status;
   }
@@ -380,7 +387,7 @@ class SessionClient final : public PoolClient {
   uint64_t incarnation_;
   ClientId first_client_id_ = 0;
   std::set<VolumeId> attached_volume_ids_;
-  Callback<> on_resumption_;
+  std::vector<Callback<>> resumption_handlers_;
   RequestDispatcher dispatcher_;
   Condition session_condition_;
   bool is_session_started_ = false;

@@ -96,7 +96,7 @@ class PoolClient {
   // on_resumption runs when the writes of this client continue after a suspension, an expiry or a
   // move, before any is issued. Another client may have written until then, so it must cancel the
   // writes that their requesters no longer await. A later attach suspends the remaining ones again.
-  virtual void set_resumption_handler(Callback<> /*on_resumption*/) {}
+  virtual void add_resumption_handler(Callback<> /*on_resumption*/) {}
 
   // Reports which blocks of a range hold data. length is at most kMaxMapSize.
   virtual void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
@@ -125,6 +125,9 @@ class PoolClient {
   virtual Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) = 0;
   // Optional: the first request that needs a session opens it.
   virtual Task<Status> open_session() = 0;
+  // Optional, before close_session(). Joins the claim of a volume that has moved, so that the
+  // closure releases it.
+  virtual Task<> follow_claim(Duration /*timeout*/) { co_return; }
   // Waits for unfinished requests and then frees the session and its writer claims, within timeout
   // in total. Requests that are still unfinished, and later ones, fail with kCancelled.
   virtual Task<Status> close_session(Duration timeout) = 0;

@@ -37,6 +37,7 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
       channel_(runtime, pool,
                {.on_new_owner = [this] { resend_requests(/*is_retry_only=*/false); },
                 .on_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
+                .on_read_connection_failure = [this] { resend_lost_reads(); },
                 .on_failure = std::bind_front(&RequestDispatcher::fail_permanently, this)}),
       binder_(runtime, channel_),
       idle_condition_(runtime),
@@ -181,6 +182,14 @@ void RequestDispatcher::resend_requests(bool is_retry_only) {
   send_new_requests();
 }
 
+void RequestDispatcher::resend_lost_reads() {
+  for (Request& request : window_.get_requests()) {
+    if (request.is_finished || !request.is_on_read_connection) continue;
+    ++resend_count_;
+    send_request(request);
+  }
+}
+
 void RequestDispatcher::send_request(Request& request) {
   binder_.prepare_request(request);
   HostRequest header = request.header;
@@ -188,7 +197,7 @@ void RequestDispatcher::send_request(Request& request) {
   ++request.send_count;
   if (accepts_deferral_ && is_deferrable(request)) header.flags |= kAcceptsDeferralFlag;
   request.needs_retry = false;
-  channel_.send_request(header, request.get_payload());
+  request.is_on_read_connection = channel_.send_request(header, request.get_payload());
   clock_.request_polling();
 }
 

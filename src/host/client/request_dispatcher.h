@@ -73,6 +73,7 @@ class RequestDispatcher {
 
   void send_new_requests();
   void resend_requests(bool is_retry_only);
+  void resend_lost_reads();
   void send_request(Request& request);
   void handle_reply(const HostReply& reply, ByteSpan payload);
   void handle_success(Request& request, ByteSpan payload);

@@ -59,7 +59,8 @@ class RequestWindow {
     uint32_t send_count = 0;
     bool is_finished = false;
     bool needs_retry = false;
-    bool is_in_doubt = false;  // Its session has expired, and may have applied it.
+    bool is_on_read_connection = false;  // Its last transmission is. See ReadConnections.
+    bool is_in_doubt = false;            // Its session has expired, and may have applied it.
   };
 
   // Requires that no request has been issued.

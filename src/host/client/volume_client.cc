@@ -1,5 +1,7 @@
 #include "host/client/volume_client.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/test_hooks.h"
 #include "host/client/request_window.h"
 #include "protocol/volume_identity.h"
@@ -64,8 +66,8 @@ class VolumeClient final : public MoveFollowingClient {
     location_.client->cancel_writes(requester_ids);
   }
 
-  // Requires that no other volume's client with a handler shares pools_.
-  void set_resumption_handler(Callback<> on_resumption) override {
+  // Requires that this is its only handler.
+  void add_resumption_handler(Callback<> on_resumption) override {
     on_resumption_ = std::move(on_resumption);
     forward_resumptions(*location_.client);
   }
@@ -123,17 +125,14 @@ class VolumeClient final : public MoveFollowingClient {
     return location_.client->query_move(std::move(query));
   }
   Task<Status> open_session() override { return location_.client->open_session(); }
-  // Joins a moved claim first, so that the closure releases it. That suits a gateway, which is its
-  // writer's only process. Library processes share their machine's writer, and the destination does
-  // not know those that have yet to follow, so ClusterClient::close_sessions() does not join.
-  Task<Status> close_session(Duration timeout) override {
-    const TimePoint deadline = clock_.get_time() + timeout;
-    if (is_attached_ && fence_status_ && !get_statistics().is_pool_offline) {
-      const auto update = await_update(follow_all_moves(), timeout / 4 * 3);
-      std::ignore = co_await update;
-    }
-    co_return co_await pools_->close_sessions(deadline - clock_.get_time());
+  // This suits a gateway, which is its writer's only process. Library processes share their
+  // machine's writer, and the destination does not know those that have yet to follow.
+  Task<> follow_claim(Duration timeout) override {
+    if (!is_attached_ || !fence_status_ || get_statistics().is_pool_offline) co_return;
+    const auto update = await_update(follow_all_moves(), timeout);
+    std::ignore = co_await update;
   }
+  Task<Status> close_session(Duration timeout) override { return pools_->close_sessions(timeout); }
 
   Task<Status> check_move_fences(std::optional<Duration> timeout) override {
     Status status = fence_status_;
@@ -182,7 +181,9 @@ class VolumeClient final : public MoveFollowingClient {
   };
 
   void forward_resumptions(PoolClient& client) {
-    client.set_resumption_handler([this, &client] {
+    if (absl::c_linear_search(forwarding_clients_, &client)) return;
+    forwarding_clients_.push_back(&client);
+    client.add_resumption_handler([this, &client] {
       if (on_resumption_ && &client == location_.client) on_resumption_();
     });
   }
@@ -322,16 +323,19 @@ class VolumeClient final : public MoveFollowingClient {
   }
 
   Task<> track_location() {
-    std::optional<Duration> check_interval = kLocationCheckInterval;
+    bool is_deleted = false;
     bool has_followed_move = false;  // The volume may have moved again since.
     while (true) {
       if (location_waiters_.empty() && !has_followed_move) {
-        co_await refusal_condition_.wait(check_interval);
+        // The volumes of a process are checked at the same times, and so in one batch.
+        const Duration delay = kLocationCheckInterval -
+                               (clock_.get_time().time_since_epoch() % kLocationCheckInterval);
+        co_await refusal_condition_.wait(is_deleted ? std::nullopt : std::optional(delay));
       }
       const Location previous_location = location_;
       const Status status = co_await update_location();
       has_followed_move = location_ != previous_location;
-      if (!status && status.error().code == ErrorCode::kNotFound) check_interval.reset();
+      if (!status && status.error().code == ErrorCode::kNotFound) is_deleted = true;
       for (Callback<Status>& on_located : std::exchange(location_waiters_, {})) on_located(status);
     }
   }
@@ -492,6 +496,7 @@ class VolumeClient final : public MoveFollowingClient {
   std::vector<RequestHandle> fenced_requests_;
   std::unique_ptr<Timer> fence_timer_ = clock_.create_timer([this] { refuse_fenced_requests(); });
   Callback<> on_resumption_;
+  std::vector<const PoolClient*> forwarding_clients_;  // Those that call on_resumption_.
   Task<> tracking_task_;
 };
 

@@ -3,7 +3,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "host/client/local_machine.h"
 #include "host/gateway/gateway_identity.h"
 #include "protocol/volume_identity.h"
 
@@ -70,37 +69,6 @@ std::optional<proto::VolumeIdentity> DeviceAttachment::read_attached_identity() 
   uint64_t content_id = 0;
   if (absl::SimpleAtoi(fields[2], &content_id)) identity.set_content_id(content_id);
   return identity;
-}
-
-Status DeviceAttachment::admit_device(const WriterState& writers, bool is_read_only) {
-  const uint64_t boot_id = read_local_machine().get_identity().boot_id;
-  // The backend has the volume's identity.
-  ClientRecord device{.boot_id = boot_id,
-                      .volume_name = volume_name_,
-                      .volume_uuid = Uuid().to_text(),
-                      .writers = writers,
-                      .usage = is_read_only ? ClientUsage::kReading : ClientUsage::kWriting};
-  registry_.emplace(socket_path_ + ".device", boot_id);
-  if (read_attached_identity()) registry_->load_records();
-  for (const ClientRecord& earlier : registry_->list_earlier_records(device)) {
-    if (earlier.usage != ClientUsage::kWriting) continue;
-    if (may_other_writer_have_written(earlier.writers, writers)) {
-      return make_error(
-          ErrorCode::kReservationConflict,
-          "another writer may have written volume '{}' since the device's last gateway stopped",
-          volume_name_);
-    }
-    device.usage = ClientUsage::kWriting;  // The driver keeps its flags.
-  }
-  const auto connection_id = registry_->add_connection({device});
-  return connection_id ? Status() : forward_error(connection_id);
-}
-
-void DeviceAttachment::update_writer_state(const WriterState& writers) {
-  const auto is_selected = [](uint64_t /*connection_id*/) { return true; };
-  if (const Status status = registry_->update_writer_state(is_selected, writers); !status) {
-    logger_.log_warning("{}", status.error().message);
-  }
 }
 
 Status DeviceAttachment::attach_device(const proto::VolumeIdentity& identity) {

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/logger.h"
-#include "host/gateway/client_registry.h"
 #include "host/gateway/kernel_device.h"
 #include "protocol/access.pb.h"
 
@@ -24,11 +23,6 @@ class DeviceAttachment {
   // Returns the identity that the volume had when an earlier gateway configured the device, or
   // nullopt if the device is free. The identity is empty if release 0.1.0 took part.
   [[nodiscard]] std::optional<proto::VolumeIdentity> read_attached_identity() const;
-  // Precedes attach_device(). Fails with kReservationConflict if an earlier gateway has left the
-  // device writable, and another writer may have written since. Otherwise records writers.
-  Status admit_device(const WriterState& writers, bool is_read_only);
-  // For a gateway that is the only writer. Does not block, and is called from one thread.
-  void update_writer_state(const WriterState& writers);
   // Configures the device for the volume with this identity, or resumes it if an earlier gateway
   // has left it attached. The caller has compared read_attached_identity() with the volume.
   Status attach_device(const proto::VolumeIdentity& identity);
@@ -52,7 +46,6 @@ class DeviceAttachment {
   std::string volume_name_;
   std::string backend_;
   std::string socket_path_;
-  std::optional<ClientRegistry> registry_;  // The device is its only client.
   Logger logger_{"nbd"};
   std::atomic<uint64_t> volume_size_bytes_ = 0;
   uint64_t device_size_bytes_ = 0;  // While maintenance_thread_ runs, only it uses this.

@@ -1,5 +1,10 @@
 #include "host/gateway/export_connection.h"
 
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <thread>
+
 #include "host/nbd/nbd_protocol.h"
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/socket.h"
@@ -8,6 +13,8 @@ namespace pairstore {
 namespace {
 
 constexpr time_t kHandshakeTimeoutSeconds = 15;
+constexpr std::chrono::milliseconds kExitCheckInterval(20);
+constexpr int kExitCheckCount = 25;
 
 struct ClientHandshake {
   nbd::BigEndian<uint32_t> flags = nbd::kHandshakeFixedNewstyle | nbd::kHandshakeNoZeroes;
@@ -26,6 +33,20 @@ void set_receive_timeout(const FileDescriptor& socket, time_t seconds) {
                   0);
 }
 
+// Returns 0 if it is unknown.
+pid_t get_listener_process_id(const FileDescriptor& socket) {
+  ucred peer{};
+  socklen_t peer_size = sizeof(peer);
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size) == 0 ? peer.pid : 0;
+}
+
+// Returns 0, or the value of errno.
+int connect_socket(const FileDescriptor& socket, const std::string& socket_path) {
+  const auto addresses = resolve_address({.host = socket_path}, NameLookup::kDisabled);
+  if (!addresses) return EINVAL;
+  return connect(socket.get(), addresses->front().get(), addresses->front().size) == 0 ? 0 : errno;
+}
+
 }  // namespace
 
 Result<FileDescriptor> connect_to_gateway(const std::string& socket_path) {
@@ -40,24 +61,43 @@ Result<FileDescriptor> connect_to_gateway(const std::string& socket_path) {
 }
 
 bool is_socket_unused(const std::string& socket_path) {
-  const auto addresses = resolve_address({.host = socket_path}, NameLookup::kDisabled);
   const FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  return addresses &&
-         connect(socket.get(), addresses->front().get(), addresses->front().size) != 0 &&
-         (errno == ENOENT || errno == ECONNREFUSED);
+  const int error_number = connect_socket(socket, socket_path);
+  return error_number == ENOENT || error_number == ECONNREFUSED;
+}
+
+Status check_socket_path(const std::string& socket_path) {
+  const auto addresses = resolve_address({.host = socket_path}, NameLookup::kDisabled);
+  if (!addresses) return forward_error(addresses);
+  struct stat attributes{};
+  if (stat(std::filesystem::path(socket_path).replace_filename(".").c_str(), &attributes) != 0) {
+    return make_errno_error("listen on", socket_path);
+  }
+  if (lstat(socket_path.c_str(), &attributes) != 0) return {};
+  // A gateway that has just got a signal still listens.
+  for (int count = 0; S_ISSOCK(attributes.st_mode) && count < kExitCheckCount; ++count) {
+    if (is_socket_unused(socket_path)) return {};
+    std::this_thread::sleep_for(kExitCheckInterval);
+  }
+  return make_error(
+      ErrorCode::kAlreadyExists, "cannot listen on {}: {} choose another path", socket_path,
+      S_ISSOCK(attributes.st_mode) ? "address already in use; stop the process that uses it or"
+                                   : "the path exists and is not a socket;");
+}
+
+bool is_own_socket(const std::string& socket_path) {
+  const FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  return connect_socket(socket, socket_path) == 0 && get_listener_process_id(socket) == getpid();
 }
 
 Result<ExportConnection> open_export_connection(const std::string& socket_path) {
   auto socket = connect_to_gateway(socket_path);
   if (!socket) return forward_error(socket);
-  ucred peer{};
-  socklen_t peer_size = sizeof(peer);
-  if (getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size) != 0 ||
-      peer.pid != getpid()) {
+  if (const pid_t process_id = get_listener_process_id(*socket); process_id != getpid()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "process {} has replaced the socket {} and may serve another volume; stop "
                       "it, and restart this gateway",
-                      peer.pid, socket_path);
+                      process_id, socket_path);
   }
   set_receive_timeout(*socket, kHandshakeTimeoutSeconds);
   const ClientHandshake request;

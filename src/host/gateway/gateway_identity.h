@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "host/client/pool_client.h"
 #include "protocol/writer_identity.h"
+#include "runtime/linux/file_descriptor.h"
 
 namespace pairstore {
 
@@ -28,11 +29,22 @@ PoolClientOptions make_fencing_options(const GatewayIdentity& identity,
 std::string make_device_socket_path(std::string_view device_name);
 
 enum class GatewayPresence : uint8_t {
-  kPresent,  // It listens, has left a device attached, or is not another gateway of this boot.
-  kExited,   // The reconnect guard protects the volume from the clients of its socket.
+  kPresent,  // It runs, has left a device attached, or is not a gateway of this boot.
+  kExited,   // Its socket refuses connections.
   kUnknown,  // Its socket has been removed, or is in another mount namespace.
 };
 
+// Makes probe_gateway() report this gateway as present until the result is closed. A starting
+// gateway claims its volumes before it listens, and would otherwise be taken for one that has
+// exited.
+[[nodiscard]] FileDescriptor announce_gateway(const GatewayIdentity& identity);
+
+// Excludes other gateways that start on this socket path until the result is closed. They have one
+// identity, so each would fence the other as its predecessor.
+Result<FileDescriptor> lock_gateway_start(const GatewayIdentity& identity);
+
+// True if writer has the machine, boot and socket path of identity.
+bool is_same_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
 GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
 
 }  // namespace pairstore

@@ -5,7 +5,7 @@
 
 #include "host/client/cluster_client.h"
 #include "host/gateway/gateway_identity.h"
-#include "host/gateway/writer_state.h"
+#include "host/gateway/socket_record.h"
 
 namespace pairstore {
 
@@ -13,21 +13,28 @@ struct ClaimRequest {
   const ClusterConfig& cluster;
   GatewayIdentity gateway;
   AttachMode mode = AttachMode::kDefault;
+  bool allows_duplicate_writes = false;
   VolumeLocator locate_volume = nullptr;
   // Set for a device that has cached data: the volume must be unchanged and still be claimed.
   std::optional<proto::VolumeIdentity> resumed_identity;
+  // Of the socket's earlier gateways. A volume that differs from it fails with kDataLoss.
+  SocketRecord earlier_record;
+};
+
+struct ClaimedVolume {
+  VolumeDescription volume;
+  ExportState state;                         // As of a time after the claim.
+  std::optional<proto::GatewayStart> start;  // For the gateway's own session.
 };
 
 struct ClaimResult {
-  std::vector<VolumeDescription> volumes;  // Those that precede the first error.
+  std::vector<ClaimedVolume> volumes;  // After an error, those that need release_volumes().
   Status status;
 };
 
 // The claims stay with the gateway.
 ClaimResult claim_volumes(const ClaimRequest& request, const std::set<std::string>& names);
-// Returns the state as of the call, so that it includes the effect of an earlier claim.
-Result<WriterState> query_writer_state(const ClaimRequest& request, const std::string& name);
 // Releases the claims that no running gateway uses.
-void release_volumes(const ClaimRequest& request, std::span<const VolumeDescription> volumes);
+void release_volumes(const ClaimRequest& request, std::span<const ClaimedVolume> volumes);
 
 }  // namespace pairstore

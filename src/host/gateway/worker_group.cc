@@ -1,149 +1,70 @@
 #include "host/gateway/worker_group.h"
 
-#include <deque>
-#include <thread>
+#include <list>
 
-#include "base/logger.h"
-#include "base/remote_task_runner.h"
-#include "host/gateway/peer_write_files.h"
-#include "host/nbd/transmission_server.h"
-#include "protocol/volume_identity.h"
+#include "host/gateway/export_sockets.h"
 #include "runtime/linux/core_count.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kMaxWorkerCount = 8;
-constexpr size_t kCoresPerIoThread = 6;
-constexpr size_t kMinIoThreadCount = 2;
-constexpr size_t kMaxIoThreadCount = 5;
+constexpr size_t kMaxWorkersPerVolume = 4;
+// An idle client sends keepalives to its pools, but a request that waits for long can stall the
+// other volumes of its client. So volumes share one only beyond this number.
+constexpr size_t kMaxClientCount = 16;
+// After this time, a connection uses the volume's first worker instead.
+constexpr Duration kWorkerStartTimeout = std::chrono::milliseconds(500);
 
-// I/O threads gain up to half for 4 KiB requests on four connections. They are off by default,
-// because they triple the CPU use and slowed other loads. Use them only for a volume with several
-// busy connections, on a host with idle cores (journal/1051-gateway-io-threads.md).
-IoThreadOptions plan_io_threads(ThreadMode mode, size_t cores_per_worker) {
-  if (mode != ThreadMode::kAlways) return {};
-  return {.thread_count = std::clamp(cores_per_worker / kCoresPerIoThread, kMinIoThreadCount,
-                                     kMaxIoThreadCount),
-          .is_forced = true};
+size_t get_max_worker_count(ThreadMode mode) {
+  if (mode == ThreadMode::kAlways) return kMaxWorkerCount;
+  // Half of the cores are left to the NBD clients.
+  return std::clamp<size_t>(count_available_cores() / 2, 1, kMaxWorkerCount);
 }
 
-// Its methods are called on the listener's event loop, and run on its own thread.
-class Worker final : public nbd::ConnectionServer {
- public:
-  Worker(UringRuntime& listener_runtime, std::unique_ptr<UringRuntime> runtime,
-         std::span<const VolumeDescription> volumes, const GatewayIdentity& identity,
-         const NbdLimits& limits)
-      : runtime_(std::move(runtime)),
-        server_(*runtime_, create_exports(volumes, identity), limits),
-        task_runner_(std::bind_front(&UringRuntime::post, runtime_.get()),
-                     std::bind_front(&UringRuntime::post, &listener_runtime)),
-        thread_([this] { runtime_->run(); }) {}
-
-  ~Worker() override { runtime_->stop(); }
-
-  void open_sessions() override {
-    runtime_->post([this] { server_.open_sessions(); });
-  }
-
-  Task<Status> serve_connection(std::unique_ptr<Stream> stream,
-                                nbd::NegotiatedExport negotiated) override {
-    return task_runner_.run_task<Status>(
-        [this, detached = detach_stream(std::move(stream)), negotiated]() mutable {
-          return serve_detached_stream(std::move(detached), negotiated);
-        });
-  }
-
-  Task<nbd::WriteConfirmations> confirm_write_replies(size_t export_index) override {
-    return task_runner_.run_task<nbd::WriteConfirmations>(
-        [this, export_index] { return server_.confirm_write_replies(export_index); });
-  }
-
-  Task<> shut_down(Duration timeout, bool keeps_claims) override {
-    const auto task = task_runner_.run_task<Status>(
-        [this, timeout, keeps_claims] { return drain_connections(timeout, keeps_claims); });
-    co_await task;
-  }
-
-  MetricSource make_metric_source(size_t worker_index) {
-    return {.runtime = runtime_.get(),
-            .labels = {{"loop", fmt::format("worker{}", worker_index)}},
-            .take_snapshot = [this] { return take_metric_snapshot(); }};
-  }
-
- private:
-  [[nodiscard]] MetricSnapshot take_metric_snapshot() const {
-    std::map<std::string, PoolClientStatistics> totals;
-    for (const auto& [pool_name, client] : pool_clients_) {
-      const PoolClientStatistics statistics = client->get_statistics();
-      totals[pool_name].resend_count += statistics.resend_count;
-      totals[pool_name].is_relayed |= statistics.is_relayed;
-    }
-    return [totals](MetricSet& metrics) {
-      for (const auto& [pool_name, total] : totals) {
-        metrics.add_gauge("gateway_pool_relayed", "1 if the owner is reached through its partner.",
-                          total.is_relayed, {{"pool", pool_name}});
-        metrics.add_counter("gateway_resent_requests_total", "Requests sent again after a failure.",
-                            total.resend_count, {{"pool", pool_name}});
-      }
-    };
-  }
-
-  std::vector<NbdExport> create_exports(std::span<const VolumeDescription> volumes,
-                                        const GatewayIdentity& identity) {
-    std::vector<NbdExport> exports;
-    for (const VolumeDescription& volume : volumes) {
-      // A reader neither fences nor is fenced by a gateway at its path in another mount namespace.
-      const ClusterClientOptions options{
-          .pool_options = volume.is_read_only ? PoolClientOptions{.identity = identity.writer,
-                                                                  .origin = identity.origin}
-                                              : make_fencing_options(identity, volume.name)};
-      exports.push_back(
-          make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
-      pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
-      exports.back().has_io_threads =
-          volumes.front().pool.get_settings().threads.mode == ThreadMode::kAlways;
-      // A pool of release 0.1.0 reports no identity, and suspends no session.
-      if (volume.is_read_only || volume.identity.uuid().empty()) continue;
-      if (auto peers = open_peer_write_files(*runtime_, identity.writer.boot_id,
-                                             format_volume_uuid(volume.identity))) {
-        exports.back().peer_writes = std::move(*peers);
-      } else {
-        Logger("nbd").log_warning(
-            "a write to '{}' that is retried on another gateway can land late: {}", volume.name,
-            peers.error().message);
-      }
-    }
-    return exports;
-  }
-
-  Task<Status> serve_detached_stream(DetachedStream detached, nbd::NegotiatedExport negotiated) {
-    negotiated.socket_descriptor = detached.socket.get();
-    auto stream = runtime_->adopt_stream(std::move(detached));
-    if (!stream) co_return forward_error(stream);
-    const auto transmission = server_.serve_connection(std::move(*stream), negotiated);
-    co_return co_await transmission;
-  }
-
-  Task<Status> drain_connections(Duration timeout, bool keeps_claims) {
-    co_await server_.shut_down(timeout, keeps_claims);
-    co_return Status();
-  }
-
-  std::unique_ptr<UringRuntime> runtime_;
-  // While thread_ runs, only it uses clients_, pool_clients_ and server_.
-  std::deque<ClusterClient> clients_;
-  std::vector<std::pair<std::string, const PoolClient*>> pool_clients_;  // With each pool's name.
-  nbd::TransmissionServer server_;
-  RemoteTaskRunner task_runner_;
-  std::jthread thread_;
-};
-
-// Export i is export i / n of worker i % n, for n workers.
+// Export i is export i / n of worker i % n, for n first workers. While the limit allows, a further
+// connection to an export starts an additional worker for it.
 class WorkerGroup final : public nbd::ConnectionServer {
  public:
-  explicit WorkerGroup(std::vector<std::unique_ptr<Worker>> workers)
-      : workers_(std::move(workers)) {}
+  WorkerGroup(UringRuntime& runtime, std::span<const ClaimedVolume> volumes,
+              GatewayIdentity identity, const NbdLimits& limits)
+      : runtime_(runtime),
+        volumes_(volumes),
+        identity_(std::move(identity)),
+        limits_(limits),
+        start_condition_(runtime),
+        exports_(volumes.size()) {}
+
+  Status start_first_workers(std::vector<MetricSource>& metric_sources) {
+    const ThreadMode mode = volumes_.front().volume.pool.get_settings().threads.mode;
+    first_worker_count_ = std::min(volumes_.size(), get_max_worker_count(mode));
+    max_worker_count_ =
+        mode == ThreadMode::kNever ? first_worker_count_ : get_max_worker_count(mode);
+    for (size_t worker_index = 0; worker_index < first_worker_count_; ++worker_index) {
+      std::vector<ClaimedVolume> volumes;
+      for (size_t index = worker_index; index < volumes_.size(); index += first_worker_count_) {
+        volumes.push_back(volumes_[index]);
+      }
+      GatewayWorker::Options options{volumes, identity_, limits_,
+                                     kMaxClientCount / first_worker_count_};
+      options.limits.total_memory_bytes /= first_worker_count_;
+      if (Status status = start_worker(options); !status) return status;
+      metric_sources.push_back(workers_.back()->make_metric_source(worker_index));
+    }
+    for (size_t index = 0; index < volumes_.size(); ++index) {
+      exports_[index].routes.push_back({.worker = workers_[index % first_worker_count_].get(),
+                                        .export_index = index / first_worker_count_});
+      // The one session of a volume in an earlier pool fences any other of its name.
+      if (max_worker_count_ == first_worker_count_ ||
+          (!volumes_[index].volume.is_read_only && !volumes_[index].start)) {
+        continue;
+      }
+      auto sockets = ExportSockets::create();
+      if (!sockets) return forward_error(sockets);
+      exports_[index].sockets = std::move(*sockets);
+    }
+    return {};
+  }
 
   void open_sessions() override {
     for (const auto& worker : workers_) worker->open_sessions();
@@ -151,17 +72,38 @@ class WorkerGroup final : public nbd::ConnectionServer {
 
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 nbd::NegotiatedExport negotiated) override {
-    Worker& worker = *workers_[negotiated.export_index % workers_.size()];
-    negotiated.export_index /= workers_.size();
-    return worker.serve_connection(std::move(stream), negotiated);
-  }
-
-  Task<nbd::WriteConfirmations> confirm_write_replies(size_t export_index) override {
-    return workers_[export_index % workers_.size()]->confirm_write_replies(export_index /
-                                                                           workers_.size());
+    DetachedStream detached = detach_stream(std::move(stream));
+    Export& volume = exports_[negotiated.export_index];
+    Route* route = &volume.routes.front();
+    if (volume.sockets) {
+      auto siblings = volume.sockets->add_socket(detached.socket);
+      if (!siblings) co_return forward_error(siblings);
+      negotiated.siblings = std::move(*siblings);
+      route = &select_route(negotiated.export_index);
+    }
+    ++route->connection_count;
+    if (route->state == RouteState::kStarting) {
+      const auto has_started = [route] { return route->state != RouteState::kStarting; };
+      const auto wait = start_condition_.wait_until(has_started, kWorkerStartTimeout);
+      co_await wait;
+    }
+    if (route->state != RouteState::kReady) {
+      --route->connection_count;
+      route = &volume.routes.front();
+      ++route->connection_count;
+    }
+    if (is_stopping_) co_return make_error(ErrorCode::kCancelled, "the gateway is stopping");
+    negotiated.export_index = route->export_index;
+    negotiated.is_spread = volume.routes.size() > 1;
+    const auto transmission =
+        route->worker->serve_connection(std::move(detached), std::move(negotiated));
+    const Status status = co_await transmission;
+    --route->connection_count;
+    co_return status;
   }
 
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    is_stopping_ = true;
     std::vector<Task<>> tasks;
     tasks.reserve(workers_.size());
     for (const auto& worker : workers_) tasks.push_back(worker->shut_down(timeout, keeps_claims));
@@ -169,39 +111,88 @@ class WorkerGroup final : public nbd::ConnectionServer {
   }
 
  private:
-  std::vector<std::unique_ptr<Worker>> workers_;
+  enum class RouteState : uint8_t { kReady, kStarting, kFailed };
+
+  // A worker that serves an export.
+  struct Route {
+    GatewayWorker* worker = nullptr;  // Null until its start has created it.
+    size_t export_index = 0;          // In worker.
+    RouteState state = RouteState::kReady;
+    size_t connection_count = 0;
+  };
+
+  struct Export {
+    std::list<Route> routes;                 // That of its first worker is first.
+    std::shared_ptr<ExportSockets> sockets;  // Null if it gets no additional worker.
+  };
+
+  Status start_worker(const GatewayWorker::Options& options) {
+    auto runtime = UringRuntime::create();
+    if (!runtime) return forward_error(runtime);
+    workers_.push_back(std::make_unique<GatewayWorker>(runtime_, std::move(*runtime), options));
+    return {};
+  }
+
+  Route& select_route(size_t export_index) {
+    Export& volume = exports_[export_index];
+    Route& least_used = *std::ranges::min_element(volume.routes, {}, [](const Route& route) {
+      return route.state == RouteState::kFailed ? SIZE_MAX : route.connection_count;
+    });
+    if (least_used.connection_count == 0 || volume.routes.size() == kMaxWorkersPerVolume ||
+        first_worker_count_ + start_tasks_.size() == max_worker_count_) {
+      return least_used;
+    }
+    volume.sockets->begin_spreading();
+    Route& route = volume.routes.emplace_back(Route{.state = RouteState::kStarting});
+    start_tasks_.push_back(start_route(export_index, route));
+    return route;
+  }
+
+  // A fence covers only the sessions that exist. So a new one is used only if the first worker's is
+  // still unfenced afterwards, and is not even opened if that is fenced already.
+  Task<> start_route(size_t export_index, Route& route) {
+    const Route& first = exports_[export_index].routes.front();
+    Status status = co_await first.worker->confirm_export(first.export_index);
+    if (is_stopping_) co_return;
+    GatewayWorker::Options options{.volumes = volumes_.subspan(export_index, 1),
+                                   .identity = identity_,
+                                   .limits = limits_,
+                                   .is_additional = true};
+    options.limits.total_memory_bytes /= kMaxWorkerCount;
+    if (status) status = start_worker(options);
+    if (status) {
+      route.worker = workers_.back().get();
+      route.worker->open_sessions();
+      status = co_await route.worker->confirm_export(route.export_index);
+    }
+    if (status) status = co_await first.worker->confirm_export(first.export_index);
+    route.state = status ? RouteState::kReady : RouteState::kFailed;
+    start_condition_.notify_all();
+  }
+
+  UringRuntime& runtime_;
+  std::span<const ClaimedVolume> volumes_;
+  GatewayIdentity identity_;
+  NbdLimits limits_;
+  size_t first_worker_count_ = 0;
+  size_t max_worker_count_ = 0;
+  bool is_stopping_ = false;
+  Condition start_condition_;
+  std::vector<std::unique_ptr<GatewayWorker>> workers_;
+  std::vector<Export> exports_;
+  std::vector<Task<>> start_tasks_;  // One for each additional worker.
 };
 
 }  // namespace
 
-NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
-  return {volume.name, volume.id, &client.get_volume_client(volume), volume.is_read_only};
-}
-
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
-    UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
-    const GatewayIdentity& identity, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
-  remove_stale_peer_write_files();
-  // Half of the cores are left to the NBD clients.
-  const size_t worker_count =
-      std::min(volumes.size(), std::clamp<size_t>(count_available_cores() / 2, 1, kMaxWorkerCount));
-  limits.total_memory_bytes /= worker_count;
-  std::vector<std::vector<VolumeDescription>> volumes_by_worker(worker_count);
-  for (size_t index = 0; index < volumes.size(); ++index) {
-    volumes_by_worker[index % worker_count].push_back(volumes[index]);
-  }
-  const IoThreadOptions io_threads = plan_io_threads(
-      volumes.front().pool.get_settings().threads.mode, count_available_cores() / worker_count);
-  std::vector<std::unique_ptr<Worker>> workers;
-  for (const auto& worker_volumes : volumes_by_worker) {
-    auto runtime = UringRuntime::create();
-    if (!runtime) return forward_error(runtime);
-    (*runtime)->enable_io_threads(io_threads);
-    workers.push_back(std::make_unique<Worker>(listener_runtime, std::move(*runtime),
-                                               worker_volumes, identity, limits));
-    metric_sources.push_back(workers.back()->make_metric_source(workers.size() - 1));
-  }
-  return std::make_unique<WorkerGroup>(std::move(workers));
+    UringRuntime& listener_runtime, std::span<const ClaimedVolume> volumes,
+    const GatewayIdentity& identity, const NbdLimits& limits,
+    std::vector<MetricSource>& metric_sources) {
+  auto group = std::make_unique<WorkerGroup>(listener_runtime, volumes, identity, limits);
+  const Status status = group->start_first_workers(metric_sources);
+  if (!status) return forward_error(status);
+  return group;
 }
 
 }  // namespace pairstore

@@ -5,7 +5,7 @@ namespace pairstore {
 Task<Result<proto::VolumeInfo>> query_export(const NbdExport& volume) {
   proto::Query request;
   request.set_volume_name(volume.name);
-  request.set_includes_last_writes(true);
+  request.set_includes_socket_changes(true);
   const auto query = volume.client->execute_query(std::move(request));
   const auto result = co_await query;
   if (!result) co_return forward_error(result);

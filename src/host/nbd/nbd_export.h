@@ -5,7 +5,6 @@
 #include <string>
 
 #include "host/client/pool_client.h"
-#include "host/nbd/peer_writes.h"
 
 namespace pairstore {
 
@@ -17,9 +16,12 @@ struct NbdExport {
   // Optional, for a client that learns of a resize outside NBD. An open connection may address this
   // many bytes, if that is more than its handshake reported. Any thread may raise the value.
   const std::atomic<uint64_t>* current_size_bytes = nullptr;
-  std::shared_ptr<nbd::PeerWrites> peer_writes = nullptr;  // Optional. See nbd::RetryFilter.
-  // Other threads may read the sockets of its connections.
-  bool has_io_threads = false;
+  // Optional, for the attach with which the server starts.
+  std::optional<proto::GatewayStart> gateway_start = std::nullopt;
+  // Optional. Writes fail if the volume has another one once the server has attached it.
+  std::optional<uint32_t> claim_generation = std::nullopt;
+  // Optional, for a snapshot. See nbd::DirtyBitmap.
+  std::optional<proto::SnapshotComparison> comparison = std::nullopt;
 };
 
 // Fails with kNotFound if the volume no longer exists for this host.

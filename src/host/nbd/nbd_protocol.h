@@ -127,11 +127,14 @@ inline constexpr uint16_t kCommandFastZero = 1U << 4U;
 
 inline constexpr uint16_t kChunkDone = 1U << 0U;
 
-inline constexpr std::string_view kBaseNamespace = "base:";
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 0;  // The server's choice.
 inline constexpr uint32_t kStateHole = 1U << 0U;
 inline constexpr uint32_t kStateZero = 1U << 1U;
+// The convention of QEMU, whose context is this prefix and the bitmap's name.
+inline constexpr std::string_view kDirtyBitmapNamespace = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kDirtyBitmapContextId = 1;
+inline constexpr uint32_t kStateDirty = 1U << 0U;
 
 enum class Command : uint16_t {
   kRead = 0,

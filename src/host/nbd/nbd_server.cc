@@ -13,6 +13,7 @@ class ListeningServer final : public NbdServer {
                   std::unique_ptr<nbd::ConnectionServer> connection_server)
       : runtime_(runtime),
         exports_(std::move(exports)),
+        unfinished_connections_(exports_.size()),
         max_connection_count_(limits.max_connection_count),
         connection_server_(std::move(connection_server)) {}
 
@@ -28,6 +29,10 @@ class ListeningServer final : public NbdServer {
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
     is_stopping_ = true;
     return connection_server_->shut_down(timeout, keeps_claims);
+  }
+
+  [[nodiscard]] std::vector<UnfinishedConnections> list_unfinished_connections() const override {
+    return unfinished_connections_;
   }
 
  private:
@@ -52,20 +57,24 @@ class ListeningServer final : public NbdServer {
   }
 
   Task<Status> negotiate_and_transmit(std::unique_ptr<Stream> stream) {
-    const auto handshake =
-        nbd::negotiate_export(runtime_, *stream, exports_,
-                              std::bind_front(&nbd::ConnectionServer::admit_client,
-                                              connection_server_.get(), std::cref(*stream)));
+    const auto handshake = nbd::negotiate_export(runtime_, *stream, exports_);
     const auto negotiated = co_await handshake;
     if (!negotiated) co_return forward_error(negotiated);
+    UnfinishedConnections& connections = unfinished_connections_[negotiated->export_index];
+    size_t& unfinished_count =
+        negotiated->is_default_export ? connections.default_count : connections.named_count;
+    ++unfinished_count;
     if (is_stopping_) co_return Status();
     const auto transmission = connection_server_->serve_connection(std::move(stream), *negotiated);
-    co_return co_await transmission;
+    const Status status = co_await transmission;
+    if (status) --unfinished_count;
+    co_return status;
   }
 
   Runtime& runtime_;
   Logger logger_{"nbd"};
   std::vector<NbdExport> exports_;
+  std::vector<UnfinishedConnections> unfinished_connections_;
   size_t max_connection_count_;
   bool is_refusing_ = false;
   bool is_stopping_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/nbd/dirty_bitmap.h"
 #include "host/nbd/nbd_protocol.h"
 #include "host/nbd/option_data.h"
 #include "runtime/condition.h"
@@ -21,12 +22,8 @@ constexpr uint16_t kWritableExportFlags =
 
 class Negotiation final : private StreamHandler {
  public:
-  Negotiation(Clock& clock, Stream& stream, std::span<const NbdExport> exports,
-              ExportCheck check_export)
-      : stream_(stream),
-        exports_(exports),
-        check_export_(std::move(check_export)),
-        condition_(clock) {
+  Negotiation(Clock& clock, Stream& stream, std::span<const NbdExport> exports)
+      : stream_(stream), exports_(exports), condition_(clock) {
     stream.set_handler(*this);
   }
 
@@ -36,6 +33,7 @@ class Negotiation final : private StreamHandler {
     while (status_ && !is_complete_) co_await receive_option();
     if (!status_) co_return forward_error(status_);
     result_.has_allocation_context = allocation_context_index_ == result_.export_index;
+    result_.has_dirty_bitmap_context = dirty_bitmap_context_index_ == result_.export_index;
     co_return result_;
   }
 
@@ -92,7 +90,9 @@ class Negotiation final : private StreamHandler {
       co_return;
     }
     option_ = header.option.get();
-    if (option_ == Option::kSetMetaContext) allocation_context_index_.reset();
+    if (option_ == Option::kSetMetaContext) {
+      allocation_context_index_ = dirty_bitmap_context_index_ = std::nullopt;
+    }
     size_t remaining_size = header.length.get();
     do {
       co_await receive_input(std::min(remaining_size, kMaxOptionSize));
@@ -132,7 +132,7 @@ class Negotiation final : private StreamHandler {
 
   Task<> handle_export_name() {
     const bool is_selected = co_await select_export(view_as_text(input_));
-    if (!is_selected || !confirm_export()) co_return;
+    if (!is_selected) co_return;
     const Bytes padding((client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePaddingSize);
     stream_.send(std::array{view_struct_bytes(get_export_info()), ByteSpan(padding)});
     is_complete_ = true;
@@ -145,7 +145,7 @@ class Negotiation final : private StreamHandler {
       co_return;
     }
     const bool is_selected = co_await select_export(*name);
-    if (!is_selected || (option_ == Option::kGo && !confirm_export())) co_return;
+    if (!is_selected) co_return;
     const BlockSizeInfo block_sizes{
         .minimum = kSectorSize, .preferred = kBlockSize, .maximum_payload = kMaxPayloadSize};
     send_info(InfoType::kExport, view_struct_bytes(get_export_info()));
@@ -165,13 +165,24 @@ class Negotiation final : private StreamHandler {
     const auto export_index = find_export(request->export_name);
     if (!export_index) return;
     const bool is_list = option_ == Option::kListMetaContext;
-    const auto is_match = [is_list](std::string_view query) {
-      return query == kAllocationContext || (is_list && query == kBaseNamespace);
+    const auto offer_context = [&](std::string_view name, uint32_t context_id,
+                                   std::optional<size_t>& selected_index) {
+      // A listing also takes the prefixes that end with a colon.
+      const auto is_match = [&](std::string_view query) {
+        return query == name || (is_list && query.ends_with(':') && name.starts_with(query));
+      };
+      if (std::ranges::none_of(request->queries, is_match) &&
+          (!is_list || !request->queries.empty())) {
+        return;
+      }
+      if (!is_list) selected_index = export_index;
+      send_reply(OptionReplyType::kMetaContext, view_struct_bytes(BigEndian(context_id)),
+                 view_as_bytes(name));
     };
-    if (std::ranges::any_of(request->queries, is_match) || (is_list && request->queries.empty())) {
-      if (!is_list) allocation_context_index_ = export_index;
-      send_reply(OptionReplyType::kMetaContext, view_struct_bytes(BigEndian(kAllocationContextId)),
-                 view_as_bytes(kAllocationContext));
+    offer_context(kAllocationContext, kAllocationContextId, allocation_context_index_);
+    if (const NbdExport& volume = exports_[*export_index]; volume.comparison) {
+      offer_context(get_dirty_bitmap_context(volume), kDirtyBitmapContextId,
+                    dirty_bitmap_context_index_);
     }
     send_reply(OptionReplyType::kAck);
   }
@@ -209,19 +220,7 @@ class Negotiation final : private StreamHandler {
     result_.is_read_only = volume.is_read_only;
     result_.size_bytes = info->size_bytes();
     result_.current_size_bytes = volume.current_size_bytes;
-    result_.identity = info->identity();
-    result_.writer_change_count = info->writer_change_count();
-    result_.access = info->access();
-    result_.last_writes = info->last_writes();
     co_return true;
-  }
-
-  // Returns false if the connection has closed, or if check_export_ refuses the selected export.
-  bool confirm_export() {
-    if (!status_) return false;
-    const Status status = check_export_(result_);
-    if (!status) refuse_option(OptionReplyType::kErrorUnknownExport, status.error().message);
-    return status.has_value();
   }
 
   [[nodiscard]] ExportInfo get_export_info() const {
@@ -259,14 +258,15 @@ class Negotiation final : private StreamHandler {
 
   Stream& stream_;
   std::span<const NbdExport> exports_;
-  ExportCheck check_export_;
   Condition condition_;
   Bytes input_;
   size_t expected_size_ = 0;
   uint32_t client_flags_ = 0;
   Option option_{};  // The one being handled.
   NegotiatedExport result_;
-  std::optional<size_t> allocation_context_index_;  // The export for which it was selected.
+  // The export for which each context was selected.
+  std::optional<size_t> allocation_context_index_;
+  std::optional<size_t> dirty_bitmap_context_index_;
   bool is_complete_ = false;
   Status status_;
 };
@@ -274,9 +274,8 @@ class Negotiation final : private StreamHandler {
 }  // namespace
 
 Task<Result<NegotiatedExport>> negotiate_export(Clock& clock, Stream& stream,
-                                                std::span<const NbdExport> exports,
-                                                ExportCheck check_export) {
-  Negotiation negotiation(clock, stream, exports, std::move(check_export));
+                                                std::span<const NbdExport> exports) {
+  Negotiation negotiation(clock, stream, exports);
   co_return co_await negotiation.run_handshake();
 }
 

@@ -11,7 +11,7 @@ std::optional<uint16_t> get_allowed_flags(Command command, const NegotiatedExpor
     case Command::kRead:
       return kCommandFua | (negotiated.has_structured_replies ? kCommandDontFragment : 0);
     case Command::kBlockStatus:
-      if (!negotiated.has_allocation_context) break;
+      if (!negotiated.has_allocation_context && !negotiated.has_dirty_bitmap_context) break;
       return kCommandFua | kCommandRequestOne;
     case Command::kWriteZeroes:
       return kCommandFua | kCommandNoHole | kCommandFastZero;
@@ -42,9 +42,9 @@ ErrorNumber get_error_number(Command command, ErrorCode code) {
   }
 }
 
-void send_final_chunk(Stream& stream, const RequestHeader& request, ChunkType type, ByteSpan prefix,
-                      ByteSpan data) {
-  const ChunkHeader header{.flags = kChunkDone,
+void send_chunk(Stream& stream, const RequestHeader& request, ChunkType type, ByteSpan prefix,
+                ByteSpan data, uint16_t flags = kChunkDone) {
+  const ChunkHeader header{.flags = flags,
                            .type = type,
                            .cookie = request.cookie,
                            .length = prefix.size() + data.size()};
@@ -63,9 +63,7 @@ Status validate_request(const RequestHeader& request, const NegotiatedExport& ne
                       std::to_underlying(command), request.flags.get());
   }
   if (command == Command::kFlush) return {};
-  if (!negotiated.read_permission) return negotiated.read_permission;
   const bool is_write = command != Command::kRead && command != Command::kBlockStatus;
-  if (is_write && !negotiated.write_permission) return negotiated.write_permission;
   if (is_write && negotiated.is_read_only) {
     return make_error(ErrorCode::kReadOnly,
                       "the export is read-only; attach a volume or a clone for writing");
@@ -89,18 +87,25 @@ void send_reply(Stream& stream, const RequestHeader& request, const NegotiatedEx
   if (negotiated.has_structured_replies && !result) {
     const auto message = std::string_view(result.error().message).substr(0, kMaxStringSize);
     const ErrorChunk chunk{.error = error, .message_length = message.size()};
-    send_final_chunk(stream, request, ChunkType::kError, view_struct_bytes(chunk),
-                     view_as_bytes(message));
+    send_chunk(stream, request, ChunkType::kError, view_struct_bytes(chunk),
+               view_as_bytes(message));
   } else if (negotiated.has_structured_replies && command == Command::kRead) {
-    send_final_chunk(stream, request, ChunkType::kOffsetData, view_struct_bytes(request.offset),
-                     *result);
+    send_chunk(stream, request, ChunkType::kOffsetData, view_struct_bytes(request.offset), *result);
   } else if (result && command == Command::kBlockStatus) {
-    send_final_chunk(stream, request, ChunkType::kBlockStatus,
-                     view_struct_bytes(BigEndian(kAllocationContextId)), *result);
+    send_chunk(
+        stream, request, ChunkType::kBlockStatus,
+        view_struct_bytes(BigEndian(negotiated.has_allocation_context ? kAllocationContextId
+                                                                      : kDirtyBitmapContextId)),
+        *result);
   } else {
     const SimpleReply reply{.error = error, .cookie = request.cookie};
     stream.send(std::array{view_struct_bytes(reply), result.value_or(ByteSpan())});
   }
+}
+
+void send_dirty_bitmap_chunk(Stream& stream, const RequestHeader& request, ByteSpan descriptors) {
+  send_chunk(stream, request, ChunkType::kBlockStatus,
+             view_struct_bytes(BigEndian(kDirtyBitmapContextId)), descriptors, /*flags=*/0);
 }
 
 }  // namespace pairstore::nbd

@@ -1,35 +1,21 @@
 #include "host/nbd/transmission.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-
 #include <algorithm>
 
 #include "host/nbd/block_status.h"
 #include "host/nbd/requests.h"
-#include "host/nbd/write_digest.h"
 
 namespace pairstore::nbd {
 namespace {
 
 // Charged for each request besides its buffer, which bounds the number of requests without data.
 constexpr uint64_t kRequestOverhead = 512;
-constexpr uint64_t kMinReplySize = 16;
-// How long a stopping gateway lets a client read its last replies.
-constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
-// Keeps busy connections from ending each other's write activity between all their writes.
-constexpr Duration kMinWriteStartInterval = std::chrono::milliseconds(100);
-constexpr size_t kMaxRecordedDigestCount = 4;
+constexpr Duration kSiblingCheckInterval = std::chrono::milliseconds(1);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
   if (command == Command::kBlockStatus) return get_max_block_status_size(header);
   return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
-}
-
-bool is_write_command(Command command) {
-  return command == Command::kWrite || command == Command::kWriteZeroes ||
-         command == Command::kTrim;
 }
 
 bool is_disconnect_request(ByteSpan data) {
@@ -41,23 +27,13 @@ bool is_disconnect_request(ByteSpan data) {
 
 uint64_t Transmission::Request::get_memory_size() const { return buffer_size + kRequestOverhead; }
 
-uint64_t Transmission::Request::compute_digest() const {
-  return compute_write_digest(header.offset.get(), header.length.get(),
-                              {buffer.get(), buffer_size});
-}
-
 Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-                           NegotiatedExport negotiated, Admission& admission,
-                           RetryFilter& retry_filter, TimePoint input_time,
-                           Callback<> on_write_start)
-    : clock_(clock),
-      stream_(std::move(stream)),
+                           NegotiatedExport negotiated, Admission& admission, ExportClaim& claim)
+    : stream_(std::move(stream)),
       volume_(volume),
       negotiated_(std::move(negotiated)),
       admission_(admission),
-      retry_filter_(retry_filter),
-      input_times_(input_time),
-      on_write_start_(std::move(on_write_start)),
+      claim_(claim),
       stop_condition_(clock) {
   stream_->set_handler(*this);
   admission_.add_client(negotiated_.export_index);
@@ -67,97 +43,11 @@ Task<Status> Transmission::serve_requests() {
   if (stream_) stream_->set_reading_paused(false);
   while (state_ != State::kStopped || request_bytes_ > 0) co_await stop_condition_.wait();
   admission_.unblock_export(negotiated_.export_index);
+  if (negotiated_.siblings) negotiated_.siblings->record_end();
   while (memory_bytes_ > 0) co_await stop_condition_.wait();
-  if (negotiated_.may_repeat_write) {
-    if (!has_disconnect_request_) co_await wait_for_write_replies();
-    *negotiated_.may_repeat_write = write_replies_.has_unconfirmed_write();
-    end_write_activity();
-  }
   if (stream_) admission_.remove_client(negotiated_.export_index);
   stream_.reset();
   co_return status_;
-}
-
-Task<> Transmission::wait_for_write_replies() {
-  set_write_barrier();
-  const TimePoint deadline = clock_.get_time() + kFinalReplyTimeout;
-  while (stream_ && !negotiated_.is_proxied && !confirm_write_barrier() &&
-         clock_.get_time() < deadline) {
-    co_await sleep_for(clock_, kReplyPollInterval);
-  }
-}
-
-// A reply in the socket's buffer is not enough: a client that fails to send discards its input.
-bool Transmission::confirm_write_barrier() {
-  if (!stream_) return false;
-  const size_t queued_bytes = stream_->get_queued_bytes();
-  int socket_bytes = 0;  // Includes the kernel's overhead, and drops to 0 when the peer closes.
-  const bool is_known = !negotiated_.is_proxied &&
-                        ioctl(negotiated_.socket_descriptor, SIOCOUTQ, &socket_bytes) == 0 &&
-                        !stream_->is_closed_by_peer();
-  const bool is_confirmed = write_replies_.confirm_barrier(
-      is_known ? queued_bytes + static_cast<size_t>(socket_bytes) : UINT64_MAX);
-  end_write_activity();
-  return is_confirmed;
-}
-
-void Transmission::confirm_idle_client() {
-  if (recorded_write_count_ == 0 || write_replies_.has_unanswered_write()) return;
-  set_write_barrier();
-  confirm_write_barrier();
-}
-
-Status Transmission::begin_write(const Request& request) {
-  if (!negotiated_.refused_write_digests.empty()) {
-    if (!first_write_time_) first_write_time_ = clock_.get_time();
-    if (clock_.get_time() - *first_write_time_ > kResendPeriod) {
-      negotiated_.refused_write_digests.clear();
-    } else if (std::ranges::count(negotiated_.refused_write_digests, request.compute_digest()) >
-               0) {
-      return make_resend_error();
-    }
-  }
-  if (negotiated_.admit_write) {
-    Status status = negotiated_.admit_write([&request] { return request.compute_digest(); });
-    if (!status) return status;
-  }
-  if (!negotiated_.record_write_activity || recorded_write_count_ > kMaxRecordedDigestCount)
-    return {};
-  if (recorded_write_count_ == 0 && clock_.get_time() >= next_write_start_time_) {
-    next_write_start_time_ = clock_.get_time() + kMinWriteStartInterval;
-    on_write_start_();
-  }
-  Status status = negotiated_.record_write_activity(
-      recorded_write_count_ < kMaxRecordedDigestCount ? request.compute_digest() : kAnyWriteDigest);
-  if (status) ++recorded_write_count_;
-  return status;
-}
-
-void Transmission::end_write_activity() {
-  if (write_replies_.has_unconfirmed_write() || std::exchange(recorded_write_count_, 0) == 0)
-    return;
-  std::ignore = negotiated_.record_write_activity(std::nullopt);  // The old record is safe.
-}
-
-void Transmission::advance_input_time(TimePoint time) {
-  const bool is_paused = state_ == State::kAwaitingAdmission;
-  input_times_.advance_time(time, is_paused);
-  // A proxy, an I/O thread or the client of a full socket may hold requests of unknown size. A
-  // socket with a small send buffer is full with a few requests, so only an empty one has space.
-  if (!is_paused || negotiated_.is_proxied || volume_.has_io_threads) return;
-  const TimePoint sample_time = clock_.get_time();
-  int socket_bytes = 0;
-  if (ioctl(negotiated_.socket_descriptor, SIOCINQ, &socket_bytes) == 0 && socket_bytes == 0) {
-    input_times_.record_sent_bytes(consumed_bytes_ + buffered_bytes_, sample_time);
-  }
-}
-
-TimePoint Transmission::get_input_time() const {
-  if (!held_writes_.empty()) return held_writes_.front()->earliest_send_time;
-  if (next_request_ && is_write_command(next_request_->header.command.get())) {
-    return next_request_->earliest_send_time;
-  }
-  return state_ == State::kStopped ? TimePoint::max() : input_times_.get_input_time();
 }
 
 void Transmission::handle_other_connection() {
@@ -175,7 +65,7 @@ void Transmission::handle_write_resumption() {
 void Transmission::cancel_writes() {
   const Status status = make_error(ErrorCode::kCancelled, "the client has disconnected");
   for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status);
-  retry_filter_.cancel_writes(this);
+  volume_.client->cancel_writes({this});
 }
 
 void Transmission::shut_down() {
@@ -188,7 +78,10 @@ void Transmission::shut_down() {
 // that the client has abandoned cannot be applied after a write on its next connection.
 void Transmission::stop_reading() {
   const State previous_state = std::exchange(state_, State::kStopped);
-  if (previous_state != State::kStopped) admission_.block_export(negotiated_.export_index);
+  if (previous_state != State::kStopped) {
+    admission_.block_export(negotiated_.export_index);
+    if (negotiated_.siblings) negotiated_.siblings->record_stop();
+  }
   if (previous_state == State::kReadingPayload) request_bytes_ -= next_request_->get_memory_size();
   next_request_.reset();
   if (stream_) stream_->set_reading_paused(true);
@@ -199,6 +92,7 @@ size_t Transmission::handle_data(ByteSpan data) {
   const bool is_orderly_close =
       state_ == State::kReadingHeader && request_bytes_ == 0 && is_disconnect_request(data);
   if (!is_orderly_close && close_if_abandoned()) return 0;
+  check_siblings();
   ByteSpan remaining = data;
   while (true) {
     if (state_ == State::kReadingPayload) consume_payload(remaining);
@@ -207,8 +101,6 @@ size_t Transmission::handle_data(ByteSpan data) {
     if (!header) break;
     handle_header(*header);
   }
-  buffered_bytes_ = remaining.size();
-  consumed_bytes_ += data.size() - remaining.size();
   return data.size() - remaining.size();
 }
 
@@ -217,18 +109,8 @@ void Transmission::handle_drain() { update_memory_use(); }
 void Transmission::handle_close(const Error& /*error*/) {
   // After NBD_CMD_DISC, the protocol requires that the requests are still executed.
   const bool is_abandoned = state_ != State::kStopped;
-  if (is_abandoned && request_bytes_ > 0) {
-    status_ = make_error(ErrorCode::kCancelled, "the client left requests unanswered");
-  } else if (is_abandoned) {
+  if (is_abandoned) {
     status_ = make_error(ErrorCode::kUnavailable, "the client closed without NBD_CMD_DISC");
-  }
-  // A write that was not submitted is unanswered too.
-  if (next_request_ && next_request_->header.command.get() != Command::kRead) {
-    write_replies_.add_write();
-  }
-  if (!negotiated_.is_proxied && stream_->has_peer_read_all_output()) {
-    set_write_barrier();
-    write_replies_.confirm_barrier(/*max_unread_bytes=*/0);
   }
   stream_.reset();
   stop_reading();
@@ -260,12 +142,6 @@ void Transmission::handle_header(const RequestHeader& header) {
   next_request_ = std::make_unique<Request>(
       Request{.header = header, .validation = validate_request(header, negotiated_)});
   if (next_request_->validation) next_request_->buffer_size = get_buffer_size(header);
-  if (is_write_command(command)) {  // The client can retry it before it has sent the whole payload.
-    next_request_->earliest_send_time = input_times_.get_input_time();
-    next_request_->receive_time = clock_.get_time();
-  }
-  input_times_.advance_position(sizeof(header) +
-                                (command == Command::kWrite ? header.length.get() : 0));
   if (can_admit_request()) {
     admit_request();
   } else {
@@ -273,17 +149,24 @@ void Transmission::handle_header(const RequestHeader& header) {
   }
 }
 
+void Transmission::check_siblings() {
+  has_ending_sibling_ = state_ != State::kStopped && negotiated_.siblings &&
+                        negotiated_.siblings->has_ending_sibling();
+}
+
 bool Transmission::can_admit_request() const {
-  return admission_.can_admit(negotiated_.export_index, memory_bytes_, next_request_->buffer_size);
+  return !has_ending_sibling_ &&
+         admission_.can_admit(negotiated_.export_index, memory_bytes_, next_request_->buffer_size);
 }
 
 Task<> Transmission::wait_for_admission() {
   state_ = State::kAwaitingAdmission;
-  input_times_.record_pause();
   stream_->set_reading_paused(true);
   while (!can_admit_request()) {
-    co_await admission_.get_condition().wait();
+    co_await admission_.get_condition().wait(
+        has_ending_sibling_ ? std::optional(kSiblingCheckInterval) : std::nullopt);
     if (state_ == State::kStopped) co_return;
+    if (has_ending_sibling_) check_siblings();
   }
   if (close_if_abandoned()) co_return;
   stream_->set_reading_paused(false);
@@ -319,19 +202,17 @@ void Transmission::consume_payload(ByteSpan& data) {
 
 void Transmission::submit_request(std::unique_ptr<Request> request) {
   const Command command = request->header.command.get();
-  if (request->validation && request->write_number == 0 && is_write_command(command)) {
-    request->validation = begin_write(*request);
-  }
   if (!request->validation || command == Command::kFlush) {
     finish_request(*request, request->validation);
+    return;
+  }
+  if (command == Command::kBlockStatus && negotiated_.has_dirty_bitmap_context) {
+    dirty_bitmap_tasks_.add_task(describe_dirty_blocks(std::move(request)));
     return;
   }
   if (command == Command::kBlockStatus) {
     submit_block_status(std::move(request));
     return;
-  }
-  if (command != Command::kRead && request->write_number == 0) {
-    request->write_number = write_replies_.add_write();
   }
   if (command != Command::kRead && !is_attached_) {
     held_writes_.push_back(std::move(request));
@@ -341,8 +222,6 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   const uint64_t offset = request->header.offset.get();
   const uint32_t length = request->header.length.get();
   const MutableByteSpan buffer(request->buffer.get(), request->buffer_size);
-  const TimePoint earliest_send_time = request->earliest_send_time;
-  const TimePoint receive_time = request->receive_time;
   Callback<Status> on_complete = [this, request = std::move(request)](const Status& status) {
     const bool is_read = request->header.command.get() == Command::kRead;
     finish_request(*request, status, {request->buffer.get(), is_read ? request->buffer_size : 0});
@@ -350,26 +229,32 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   if (command == Command::kRead) {
     volume_.client->read(volume_.volume_id, offset, buffer, std::move(on_complete));
   } else {
-    retry_filter_.submit_write({.requester_id = this,
-                                .offset = offset,
-                                .length = length,
-                                .data = buffer,
-                                .earliest_send_time = earliest_send_time,
-                                .receive_time = receive_time,
-                                .on_complete = std::move(on_complete)});
+    volume_.client->write_for_requester(this, volume_.volume_id, offset, length, buffer,
+                                        std::move(on_complete));
   }
 }
 
-// The client may come from another gateway, which has died or been cut off since this one started.
-// The attach makes the pool refuse the writes that the client has left unanswered there.
+// The client of a shared volume may come from another gateway, which has died or been cut off since
+// this one started. The attach makes the pool refuse the writes that the client has left unanswered
+// there.
 Task<> Transmission::attach_before_writes() {
-  const Status status =
-      co_await volume_.client->attach_volume(volume_.volume_id, /*is_forced=*/false);
+  const Status status = co_await claim_.attach_volume();
   is_attached_ = status.has_value();
-  retry_filter_.handle_resumption();  // The session may be newer than a peer's attach.
   for (auto& request : std::exchange(held_writes_, {})) {
     request->validation = status;
     submit_request(std::move(request));
+  }
+}
+
+Task<> Transmission::describe_dirty_blocks(std::unique_ptr<Request> request) {
+  const Result<Bytes> descriptors = co_await dirty_bitmap_.describe_range(request->header);
+  if (!descriptors) {
+    finish_request(*request, forward_error(descriptors));
+  } else if (!negotiated_.has_allocation_context) {
+    finish_request(*request, {}, *descriptors);
+  } else {
+    if (stream_) send_dirty_bitmap_chunk(*stream_, request->header, *descriptors);
+    submit_block_status(std::move(request));
   }
 }
 
@@ -392,7 +277,6 @@ void Transmission::finish_request(const Request& request, const Status& status,
     send_reply(*stream_, request.header, negotiated_,
                status ? Result<ByteSpan>(reply_data) : forward_error(status));
   }
-  write_replies_.add_reply(request.write_number, kMinReplySize + (status ? reply_data.size() : 0));
   request_bytes_ -= request.get_memory_size();
   update_memory_use();
 }

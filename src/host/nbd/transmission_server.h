@@ -2,11 +2,9 @@
 
 #include <deque>
 #include <list>
-#include <optional>
 
 #include "host/nbd/connection_server.h"
 #include "host/nbd/transmission.h"
-#include "runtime/periodic_timer.h"
 
 namespace pairstore::nbd {
 
@@ -18,22 +16,19 @@ class TransmissionServer final : public ConnectionServer {
   void open_sessions() override;
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 NegotiatedExport negotiated) override;
-  Task<WriteConfirmations> confirm_write_replies(size_t export_index) override;
   Task<> shut_down(Duration timeout, bool keeps_claims) override;
+  // Succeeds if this server's session may use the export, and is not fenced.
+  Task<Status> confirm_export(size_t export_index);
 
  private:
-  void publish_progress();
-
   Clock& clock_;
   std::vector<NbdExport> exports_;
-  std::deque<RetryFilter> retry_filters_;  // By export index.
+  std::deque<ExportClaim> claims_;                       // By export index.
+  std::vector<std::list<Transmission*>> transmissions_;  // By export index.
+  size_t connection_count_ = 0;
   Admission admission_;
   Condition disconnect_condition_;
-  std::list<Transmission*> transmissions_;
   std::vector<Task<Status>> session_tasks_;
-  TimePoint input_time_;  // The event loop has handled the input that had arrived by then.
-  TimePoint last_tick_time_;
-  std::optional<PeriodicTimer> progress_timer_;
 };
 
 }  // namespace pairstore::nbd

@@ -1,6 +1,7 @@
 #include "manager/admin/disk_operations.h"
 
 #include <algorithm>
+#include <set>
 
 #include "config/topology.h"
 #include "config/units.h"
@@ -65,12 +66,6 @@ Task<Status> retry_refused_request(Runtime& runtime, std::function<Task<Status>(
   }
 }
 
-Task<Status> send_disk_change(Runtime& runtime, PoolLocator pool,
-                              const proto::AdminRequest& request) {
-  return retry_refused_request(runtime,
-                               std::bind_front(send_to_owner, std::ref(runtime), pool, request));
-}
-
 Task<Status> check_disk_out_of_service(Runtime& runtime, DiskLocator disk) {
   const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
   if (!status) co_return forward_error(status);
@@ -96,10 +91,20 @@ Task<Status> accept_replacement(Runtime& runtime, DiskLocator disk, bool accepts
   return send_disk_change(runtime, disk.pool, request);
 }
 
+bool has_devices(const PoolLocator& pool, size_t shelf_index) {
+  return shelf_index < pool.get_shelf_count() && pool.get_pair().shelves[shelf_index].has_devices();
+}
+
 // Returns the disk's new ID.
 Task<Result<uint64_t>> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
   const std::string name = get_data_disk_name(disk.pool, disk.address);
+  uint64_t min_size_bytes = 0;
+  if (has_devices(disk.pool, disk.address.shelf_index)) {
+    const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
+    if (status) min_size_bytes = status->required_size_bytes();
+  }
   const ShelfRequest request{
+      .offset = min_size_bytes,
       .disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + disk.address.slot_index),
       .opcode = ShelfOpcode::kInstallDisk};
   const auto state =
@@ -157,6 +162,17 @@ Task<Status> commit_disk_change(Runtime& runtime, DiskLocator disk,
                        get_data_disk_name(disk.pool, disk.address));
 }
 
+std::set<size_t> list_active_shelves(const PoolLocator& pool,
+                                     const proto::RedundancyStatus& status) {
+  std::set<size_t> shelf_indexes;
+  for (const proto::DataDiskStatus& disk : status.disks()) {
+    if (!disk.is_draining() && disk.shelf_index() < pool.get_shelf_count()) {
+      shelf_indexes.insert(disk.shelf_index());
+    }
+  }
+  return shelf_indexes;
+}
+
 // Returns the configured slots of the shelf that hold no disk.
 Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLocator pool,
                                                         uint16_t shelf_index,
@@ -165,15 +181,17 @@ Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLo
   const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
   const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
   if (!state) co_return forward_error(state);
-  // Larger disks show that data_disk_size is derived from the new number of disks.
+  // Larger disks show that data_disk_size is derived from the new number of disks. A pool that was
+  // created with three shelves has the largest reserve.
   const uint64_t max_size_bytes =
-      add_parity_reserve(config.data_disk_size_bytes, columns_per_shelf);
+      add_parity_reserve(config.data_disk_size_bytes, columns_per_shelf, kQuorumShelfCount);
   std::vector<DiskAddress> slots;
   for (size_t slot_index = 0; slot_index < config.data_disks_per_shelf; ++slot_index) {
     const auto disk_index = static_cast<int>(kFirstDataDiskIndex + slot_index);
     if (disk_index >= state->disks_size()) {
       slots.push_back({shelf_index, static_cast<uint16_t>(slot_index)});
-    } else if (state->disks(disk_index).size_bytes() > max_size_bytes) {
+    } else if (!pool.get_pair().has_devices() &&
+               state->disks(disk_index).size_bytes() > max_size_bytes) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "the cluster file gives pool {0} data disks of {1}, but they have {2}; "
                            "set data_disk_size = \"{2}\"",
@@ -184,13 +202,16 @@ Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLo
   co_return slots;
 }
 
-// Returns the owner's report once it uses every disk, and those of the first shelf_count shelves
-// have size_bytes.
+// Returns the owner's report once it uses every disk, and those of one shelf at the sizes in
+// shelf_state.
 Task<Result<proto::RedundancyStatus>> wait_for_disks(Runtime& runtime, PoolLocator pool,
-                                                     size_t shelf_count, uint64_t size_bytes) {
+                                                     size_t shelf_index,
+                                                     proto::ShelfState shelf_state) {
   const auto is_ready = [&](const proto::DataDiskStatus& disk) {
+    const auto disk_index = static_cast<int>(kFirstDataDiskIndex + disk.slot_index());
     return is_disk_in_service(disk) && disk.health() != proto::DISK_HEALTH_STALLED &&
-           (disk.shelf_index() >= shelf_count || disk.size_bytes() >= size_bytes);
+           (disk.shelf_index() != shelf_index || disk_index >= shelf_state.disks_size() ||
+            disk.size_bytes() >= shelf_state.disks(disk_index).size_bytes());
   };
   const TimePoint deadline = runtime.get_time() + kAcceptanceTimeout;
   while (runtime.get_time() < deadline) {
@@ -200,18 +221,25 @@ Task<Result<proto::RedundancyStatus>> wait_for_disks(Runtime& runtime, PoolLocat
     co_await sleep_for(runtime, kPollInterval);
   }
   co_return make_error(ErrorCode::kTimeout,
-                       "pool {} does not use all its disks at a size of {}; see `pairstore disk "
+                       "pool {} does not use all its disks at their new sizes; see `pairstore disk "
                        "list`, and repeat the command",
-                       pool.get_pool().name, format_size(size_bytes));
+                       pool.get_pool().name);
 }
 
 }  // namespace
 
+Task<Status> send_disk_change(Runtime& runtime, PoolLocator pool,
+                              const proto::AdminRequest& request) {
+  return retry_refused_request(runtime,
+                               std::bind_front(send_to_owner, std::ref(runtime), pool, request));
+}
+
 Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view name) {
   for (const PoolLocator& pool : list_pools(config)) {
-    for (size_t index = 0; index < kShelfCount * pool.get_pool().data_disks_per_shelf; ++index) {
-      const DiskAddress address{static_cast<uint16_t>(index % kShelfCount),
-                                static_cast<uint16_t>(index / kShelfCount)};
+    for (size_t index = 0; index < pool.get_shelf_count() * pool.get_pool().data_disks_per_shelf;
+         ++index) {
+      const DiskAddress address{static_cast<uint16_t>(index % pool.get_shelf_count()),
+                                static_cast<uint16_t>(index / pool.get_shelf_count())};
       if (get_data_disk_name(pool, address) == name) return DiskLocator{pool, address};
     }
   }
@@ -231,9 +259,12 @@ Task<Status> fail_disk(Runtime& runtime, DiskLocator disk) {
   request.mutable_fail_disk()->set_slot_index(disk.address.slot_index);
   const std::function<Task<Status>()> send_change =
       std::bind_front(send_disk_change, std::ref(runtime), disk.pool, request);
+  const Result<proto::DataDiskStatus> initial = co_await fetch_disk_status(runtime, disk);
+  // A spare may replace the disk at any time, and must not be failed in its place.
   const std::function<bool(const proto::DataDiskStatus&)> is_failed =
-      [](const proto::DataDiskStatus& status) {
-        return status.health() == proto::DISK_HEALTH_FAILED;
+      [&initial](const proto::DataDiskStatus& status) {
+        return status.health() == proto::DISK_HEALTH_FAILED ||
+               (initial && initial->disk_id() != 0 && status.disk_id() != initial->disk_id());
       };
   co_return co_await commit_disk_change(runtime, disk, is_failed, send_change,
                                         /*may_stay_uncommitted=*/false);
@@ -286,7 +317,7 @@ Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
   if (!redundancy) co_return forward_error(redundancy);
   const size_t columns_per_shelf = std::max(redundancy->parity_column_count(), 1U);
   std::vector<DiskLocator> new_disks;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (const size_t shelf_index : list_active_shelves(pool, *redundancy)) {
     const auto slots = co_await list_empty_slots(runtime, pool, shelf_index, columns_per_shelf);
     if (!slots) co_return forward_error(slots);
     for (const DiskAddress address : *slots) new_disks.push_back({pool, address});
@@ -321,16 +352,23 @@ Task<Result<uint64_t>> grow_disks(Runtime& runtime, PoolLocator pool) {
                          pool.get_pool().name);
   }
   const uint64_t size_bytes =
-      get_target_data_disk_size(pool.get_pool(), std::max(redundancy->parity_column_count(), 1U));
+      get_target_data_disk_size(pool.get_pool(), std::max(redundancy->parity_column_count(), 1U),
+                                list_active_shelves(pool, *redundancy).size());
   const ShelfRequest request{.offset = size_bytes, .opcode = ShelfOpcode::kGrowDisks};
   // One at a time, because each request briefly disconnects a shelf from the owner.
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (const size_t shelf_index : list_active_shelves(pool, *redundancy)) {
     const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
     if (!state) co_return forward_error(state);
-    redundancy = co_await wait_for_disks(runtime, pool, shelf_index + 1, size_bytes);
+    redundancy = co_await wait_for_disks(runtime, pool, shelf_index, *state);
     if (!redundancy) co_return forward_error(redundancy);
   }
   if (!redundancy->lacks_parity_reserve()) co_return size_bytes;
+  if (pool.get_pair().has_devices()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the devices of pool {} are too small for its capacity with the parity "
+                         "reserve; lower the capacity, or add disks or shelves",
+                         pool.get_pool().name);
+  }
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "disks of {} are too small for the capacity that the owner of pool {} runs "
                        "with; use the controllers' cluster file, or first run `pairstore disk add`",

@@ -16,6 +16,10 @@ Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view
 // Returns the owner's report, or an error that says why the pool is offline.
 Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view);
 
+// Sends request to the owner. A refusal for lack of redundancy is retried while a shelf reconnects.
+Task<Status> send_disk_change(Runtime& runtime, PoolLocator pool,
+                              const proto::AdminRequest& request);
+
 // Returns once a checkpoint has stored the disk's state.
 Task<Status> fail_disk(Runtime& runtime, DiskLocator disk);
 Task<Status> start_scrub(Runtime& runtime, PoolLocator pool);

@@ -50,8 +50,8 @@ EventReader::EventReader(const std::vector<PoolLocator>& pools,
 
 const std::vector<std::string>& EventReader::list_event_types() {
   static const std::vector<std::string> types{
-      "takeover", "giveback", "recovery", "ownership", "mirror", "alert", "shelf",
-      "disk",     "loss",     "fence",    "writer",    "space",  "memory"};
+      "takeover", "giveback", "recovery", "ownership", "mirror", "alert",      "shelf",      "disk",
+      "loss",     "fence",    "writer",   "space",     "memory", "protection", "replication"};
   return types;
 }
 

@@ -1,6 +1,8 @@
 #include "manager/admin/mailbox_restoration.h"
 
 #include "ha/mailbox/mailbox_quorum.h"
+#include "manager/admin/relay_client.h"
+#include "protocol/api/messages.h"
 #include "protocol/frame.h"
 #include "runtime/condition.h"
 #include "shelf/client/shelf_reservation.h"
@@ -13,22 +15,22 @@ namespace {
 struct RestorationPlan {
   proto::MailboxRecord record;
   size_t source_index = 0;
-  std::bitset<kShelfCount> targets;  // Includes the source.
+  std::bitset<kQuorumShelfCount> targets;  // Includes the source.
 };
 
 bool has_original_data_disks(const proto::ShelfState& state, size_t shelf_index,
-                             std::span<const stripes::DiskRecord> records) {
-  for (size_t index = shelf_index; index < records.size(); index += kShelfCount) {
-    if (records[index].is_failed != 0) continue;
-    const int disk_index = kFirstDataDiskIndex + stripes::get_disk_address(index).slot_index;
+                             std::span<const stripes::StoredDisk> stored_disks) {
+  for (const stripes::StoredDisk& stored : stored_disks) {
+    if (stored.address.shelf_index != shelf_index || stored.record.is_failed != 0) continue;
+    const int disk_index = kFirstDataDiskIndex + stored.address.slot_index;
     if (disk_index >= state.disks_size()) return false;
     const proto::DiskInfo& disk = state.disks(disk_index);
-    if (!records[index].is_original(
+    if (!stored.record.is_original(
             {.disk_id = disk.disk_id(), .write_generation = disk.write_generation()})) {
       return false;
     }
   }
-  return !records.empty();
+  return !stored_disks.empty();
 }
 
 std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const ShelfStates& states,
@@ -37,8 +39,8 @@ std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const S
   if (quorum || quorum.error().code != ErrorCode::kUnavailable) return std::nullopt;
   const PoolIdentity identity = identify_pool(states, Uuid());
   RestorationPlan plan;
-  std::array<proto::ShelfState, kShelfCount> shelves;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  std::array<proto::ShelfState, kQuorumShelfCount> shelves;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = states[index];
     if (!state || !identity.shelf_statuses[index]) return std::nullopt;
     shelves[index] = *state;
@@ -52,7 +54,7 @@ std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const S
     return std::nullopt;
   }
   const stripes::ArrayState array = stripes::extract_array_state(plan.record.store_root());
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     plan.targets[index] =
         index == plan.source_index || has_original_data_disks(shelves[index], index, array.disks);
   }
@@ -63,7 +65,7 @@ std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const S
 Task<ShelfStates> inspect_shelves(ShelfClients& shelves) {
   ShelfStates states;
   const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     Completion<Result<ByteSpan>> completion;
     shelves[index]->send_request(request, {}, completion.make_callback());
     const Result<ByteSpan> reply = co_await completion;
@@ -82,7 +84,7 @@ Task<Status> write_restored_record(ShelfReservation& reservation, RestorationPla
   // reservation. It adopts the same record, and writes it to the source itself.
   plan.targets.reset(plan.source_index);
   Status status;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     if (!plan.targets[index]) continue;
     Completion<Result<ByteSpan>> completion;
     reservation.send_request(index, request, payload, completion.make_callback());
@@ -97,7 +99,14 @@ Task<Status> write_restored_record(ShelfReservation& reservation, RestorationPla
 
 Task<Result<std::string>> restore_mailbox_majority(Runtime& runtime, PoolLocator pool,
                                                    std::string owner_name) {
-  ShelfClients shelves = connect_to_shelves(runtime, pool, std::nullopt);
+  if (needs_relay(pool)) {
+    proto::RelayedCall call = make_relayed_call(pool, /*node_index=*/0, kDefaultApiTimeout);
+    call.mutable_restore_mailbox()->set_owner_name(owner_name);
+    const auto relayed = co_await relay_call(runtime, *pool.cluster, call, /*is_change=*/true);
+    if (!relayed) co_return forward_error(relayed);
+    co_return relayed->message();
+  }
+  ShelfClients shelves = connect_to_quorum_shelves(runtime, pool);
   ShelfStates states = co_await inspect_shelves(shelves);
   std::optional<RestorationPlan> plan = plan_restoration(pool, states, owner_name);
   if (!plan) co_return std::string();
@@ -107,7 +116,7 @@ Task<Result<std::string>> restore_mailbox_majority(Runtime& runtime, PoolLocator
   request.set_holder_incarnation(runtime.generate_random());
   request.set_home_owner(plan->record.home_owner());
   request.set_epoch(std::max(get_next_epoch(shelves), plan->record.epoch() + 1));
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     shelves[index]->set_identity(make_shelf_identity(plan->record, index));
   }
   Condition changed(runtime);
@@ -116,7 +125,7 @@ Task<Result<std::string>> restore_mailbox_majority(Runtime& runtime, PoolLocator
   ShelfReservation reservation(shelves, request, std::move(callbacks));
   reservation.reserve_shelves();
   const auto are_all_reserved = [&] {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       states[index] = reservation.get_shelf_state(index);
     }
     return std::ranges::all_of(states, [](const auto& state) { return state.has_value(); });

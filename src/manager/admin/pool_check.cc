@@ -77,13 +77,16 @@ class PoolChecker final : private DiskArray {
             .on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
             .on_conflict = [this](const Error& error) { handle_conflict(error); }});
     reservation_->reserve_shelves();
-    const auto are_all_reserved = [this] {
-      return std::ranges::all_of(states_, [](const auto& state) { return state.has_value(); });
+    // A drained quorum shelf still votes.
+    stripes::ShelfMask used_shelves = get_used_shelves(pool_, *record);
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) used_shelves.set(index);
+    const auto are_all_reserved = [this, used_shelves] {
+      return (used_shelves & ~reserved_shelves_).none();
     };
     co_await changed_.wait_until(are_all_reserved, get_shelf_timeout());
     const Result<MailboxQuorum> quorum = find_mailbox_quorum(pool_, states_, known_versions_);
     if (!quorum) co_return forward_error(quorum);
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
       if (quorum->voters[shelf_index]) reservation_->grant_vote(shelf_index);
     }
     co_return quorum->record.store_root();
@@ -108,7 +111,9 @@ class PoolChecker final : private DiskArray {
   }
 
   void handle_shelf_change(size_t shelf_index) {
-    states_[shelf_index] = reservation_->get_shelf_state(shelf_index);
+    const std::optional<proto::ShelfState>& state = reservation_->get_shelf_state(shelf_index);
+    reserved_shelves_[shelf_index] = state.has_value();
+    if (shelf_index < kQuorumShelfCount) states_[shelf_index] = state;
     if (store_) store_->handle_disk_state_change();
     changed_.notify_all();
   }
@@ -142,6 +147,7 @@ class PoolChecker final : private DiskArray {
   ShelfVersions known_versions_;
   MailboxReader mailbox_reader_;
   ShelfStates states_;
+  stripes::ShelfMask reserved_shelves_;
   Status status_;
   uint64_t read_bytes_ = 0;
   std::optional<ShelfReservation> reservation_;
@@ -164,7 +170,7 @@ Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool,
                          pool.get_pair().controllers[index].name, pool.get_pool().name);
   }
   std::vector<std::unique_ptr<ShelfServer>> local_shelves;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < pool.get_shelf_count(); ++shelf_index) {
     const ShelfRequest inspection{.opcode = ShelfOpcode::kInspect};
     const auto state = co_await send_shelf_request(runtime, pool, shelf_index, inspection);
     if (state) continue;

@@ -51,9 +51,12 @@ Task<Result<bool>> find_existing_pool(Runtime& runtime, PoolLocator pool, Durati
 }
 
 Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster, Duration timeout,
-                         std::optional<uint64_t> expected_incarnation) {
+                         const proto::PoolStatus* expected_status) {
   proto::AdminRequest request;
-  if (expected_incarnation) request.set_expected_incarnation(*expected_incarnation);
+  if (expected_status != nullptr) {
+    request.set_expected_incarnation(expected_status->incarnation());
+    request.set_expected_request_fence(expected_status->request_fence());
+  }
   request.mutable_create_pool()->set_is_new_cluster(is_new_cluster);
   const auto reply = co_await send_admin_request(runtime, pool, pool.get_pool().home_owner_index,
                                                  request, timeout);

@@ -9,8 +9,9 @@ namespace pairstore {
 Task<Result<bool>> find_existing_pool(Runtime& runtime, PoolLocator pool, Duration timeout);
 
 // Makes the home owner create the pool, and waits until it serves. Does nothing to a pool that the
-// home owner finds on the shelves. See AdminRequest for is_new_cluster and expected_incarnation.
+// home owner finds on the shelves. See AdminRequest for is_new_cluster. With expected_status, the
+// request fails if the home owner's incarnation or request fence has changed since.
 Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster, Duration timeout,
-                         std::optional<uint64_t> expected_incarnation = std::nullopt);
+                         const proto::PoolStatus* expected_status = nullptr);
 
 }  // namespace pairstore

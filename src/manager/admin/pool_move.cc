@@ -5,6 +5,7 @@
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
 #include "manager/admin/mailbox_restoration.h"
+#include "manager/admin/relay_client.h"
 #include "protocol/feature_level.h"
 #include "protocol/handover_rules.h"
 #include "protocol/host_paths.h"
@@ -90,6 +91,14 @@ class PoolMover {
     return !view.get_offline_reason().empty() && !is_recovery() && runtime_.get_time() < deadline;
   }
 
+  bool is_progressing(const PoolView& view, const Result<proto::AdminReply>& reply) const {
+    return reply || is_resyncing(view) || reply.error().message.contains(kSlowCheckpointVeto);
+  }
+
+  static bool is_vetoed(const PoolView& view, const Result<proto::AdminReply>& reply) {
+    return !reply && reply.error().message == view.get_best_reply().handover_veto();
+  }
+
   Task<Result<std::string>> move_pool(PoolLocator pool, bool is_takeover) {
     const std::string& name = pool.get_pool().name;
     const std::string& destination = pool.get_pair().controllers[destination_index_].name;
@@ -99,6 +108,7 @@ class PoolMover {
     Duration obstacle_timeout = kObstacleTimeout;
     std::string loss_report;
     std::string last_obstacle;
+    bool was_always_vetoed = true;
     while (true) {
       const PoolView view = co_await observe_pool(pool);
       if (is_destination_running(view)) last_contact_time = runtime_.get_time();
@@ -115,18 +125,19 @@ class PoolMover {
       const Result<proto::AdminReply> reply =
           co_await request_move(view, is_takeover, last_contact_time);
       append_loss_report(loss_report, reply.value_or(proto::AdminReply()));
-      if (reply || is_resyncing(view) || reply.error().message.contains(kSlowCheckpointVeto)) {
-        last_progress_time = runtime_.get_time();
-      }
+      if (is_progressing(view, reply)) last_progress_time = runtime_.get_time();
       obstacle_timeout = std::max(obstacle_timeout, get_obstacle_timeout(view));
       const bool is_expired =
           runtime_.get_time() >= std::min(deadline, last_progress_time + obstacle_timeout);
+      was_always_vetoed &= is_vetoed(view, reply);
       if (reply && !is_expired) continue;
 
       const Error error = reply ? Error{ErrorCode::kTimeout, "timeout"} : reply.error();
+      // If the owner has refused every request, the outcome is known.
+      const ErrorCode code = was_always_vetoed ? ErrorCode::kFailedPrecondition : error.code;
       if (is_expired || !error.is_retryable()) {
-        co_return make_error(error.code, "cannot move {} to {}: {}{}", name, destination,
-                             error.message, loss_report);
+        co_return make_error(code, "cannot move {} to {}: {}{}", name, destination, error.message,
+                             loss_report);
       }
       if (std::exchange(last_obstacle, error.message) != error.message) {
         options_.report_progress(fmt::format("{}: waiting: {}", name, error.message));
@@ -146,6 +157,9 @@ class PoolMover {
                              view.record.current_owner());
       }
       request.set_max_takeover_epoch(limit->second);
+    } else if (needs_relay(view.pool) && view.record.epoch() != 0) {
+      // A frozen manager could deliver the request after its repetition and a further move.
+      request.set_max_takeover_epoch(view.record.epoch());
     }
     if (can_accept_loss_only_on_source(view, last_contact_time)) {
       request.mutable_take_over()->set_accept_data_loss(true);
@@ -180,6 +194,16 @@ class PoolMover {
       take_over.set_accept_data_loss(options_.accept_data_loss && !is_owned_by_destination(view));
     }
     const size_t recipient_index = view.get_server_index().value_or(destination_index_);
+    if (const auto fence =
+            options_.request_fences.find({view.pool.get_pool().name, recipient_index});
+        fence != options_.request_fences.end()) {
+      if (view.replies[recipient_index]->request_fence() != fence->second) {
+        co_return make_error(ErrorCode::kStaleRequest,
+                             "{} has restarted or was fenced since this request began",
+                             view.get_controller_name(recipient_index));
+      }
+      request.set_expected_request_fence(fence->second);
+    }
     co_return co_await send_admin_request(runtime_, view.pool, recipient_index, request,
                                           options_.timeout);
   }
@@ -270,7 +294,8 @@ class PoolMover {
     return !options_.keeps_automatic_giveback && view.get_server_index() == destination_index_ &&
            !view.record.is_giveback_manual() &&
            view.pool.get_pool().home_owner_index != destination_index_ &&
-           view.get_best_reply().configuration().feature_level() >= kFourthFeatureLevel;
+           supports_feature(view.get_best_reply().configuration().feature_level(),
+                            Feature::kManualGiveback);
   }
 
   bool is_owned_by_destination(const PoolView& view) const {

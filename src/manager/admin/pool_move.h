@@ -20,6 +20,8 @@ struct MoveOptions {
   bool keeps_automatic_giveback = false;
   // By pool name. The move of a pool that has had a later takeover fails with kStaleRequest.
   std::map<std::string, uint64_t> max_takeover_epochs;
+  // By pool name and controller index. So does one whose PoolStatus.request_fence has changed.
+  std::map<std::pair<std::string, size_t>, uint64_t> request_fences;
   // Bounds the wait for a resync, and for each answer of a controller.
   Duration timeout = std::chrono::minutes(2);
   // Called whenever a pool starts to wait for a different reason.

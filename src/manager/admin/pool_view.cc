@@ -5,6 +5,7 @@
 #include "config/topology.h"
 #include "ha/mailbox/mailbox_reader.h"
 #include "manager/admin/admin_client.h"
+#include "manager/admin/relay_client.h"
 #include "manager/admin/running_configuration.h"
 #include "runtime/condition.h"
 #include "runtime/tls/tls_contexts.h"
@@ -43,7 +44,7 @@ size_t get_owner_index(const PoolView& view) {
 
 // Reads the record. If its owner has not answered, also finds out whether the owner is running.
 Task<> inspect_mailbox(Runtime& runtime, PoolView& view, Condition& finished) {
-  ShelfClients shelves = connect_to_shelves(runtime, view.pool, std::nullopt);
+  ShelfClients shelves = connect_to_quorum_shelves(runtime, view.pool);
   ShelfVersions known_versions;
   MailboxReader reader(runtime, view.pool, shelves, known_versions);
   for (int period = 0; period <= kHeartbeatWaitPeriods && !view.is_owner_unreachable; ++period) {
@@ -51,11 +52,41 @@ Task<> inspect_mailbox(Runtime& runtime, PoolView& view, Condition& finished) {
       co_await sleep_for(runtime, view.pool.get_settings().detection.heartbeat_interval);
     const Result<proto::MailboxRecord> record = co_await reader.read_record();
     if (!record) break;
+    view.has_read_mailbox = true;
     keep_newer_record(view.record, *record);
     if (view.replies[get_owner_index(view)]) break;
     view.is_owner_unreachable = reader.has_seen_heartbeat(view.record);
   }
   finished.notify_all();
+}
+
+Task<std::vector<PoolView>> fetch_relayed_views(Runtime& runtime, std::vector<PoolLocator> pools,
+                                                Duration timeout) {
+  std::vector<proto::RelayedCall> calls;
+  for (const PoolLocator& pool : pools) {
+    calls.emplace_back(make_relayed_call(pool, /*node_index=*/0, timeout)).mutable_fetch_view();
+  }
+  const auto results = co_await relay_queries(runtime, *pools.front().cluster, calls);
+  std::vector<PoolView> views;
+  for (const PoolLocator& pool : pools) {
+    PoolView& view = views.emplace_back(pool);
+    if (!results) {
+      view.replies.fill(forward_error(results));
+      continue;
+    }
+    const proto::RelayedResult& result = (*results)[views.size() - 1];
+    view.record = result.record();
+    view.is_owner_unreachable = result.is_owner_unreachable();
+    view.replies.fill(make_error(ErrorCode::kUnavailable, "{}", result.message()));
+    for (int index = 0; index < std::min<int>(result.controller_replies_size(), kControllerCount);
+         ++index) {
+      const proto::AdminReply& reply = result.controller_replies(index);
+      view.replies[index] =
+          make_error(static_cast<ErrorCode>(reply.error_code()), "{}", reply.message());
+      if (reply.error_code() == 0) view.replies[index] = reply.status();
+    }
+  }
+  co_return views;
 }
 
 std::string explain_not_serving(const PoolView& view, size_t controller_index) {
@@ -73,7 +104,7 @@ std::string explain_not_serving(const PoolView& view, size_t controller_index) {
 std::string explain_missing_shelf_majority(const PoolView& view) {
   const auto& states = view.get_best_reply().shelves();
   std::vector<std::string> causes;
-  for (int index = 0; index < std::min<int>(states.size(), kShelfCount); ++index) {
+  for (int index = 0; index < std::min<int>(states.size(), kQuorumShelfCount); ++index) {
     if (states[index] == proto::PoolStatus::SHELF_STATE_UP) continue;
     std::string_view cause = "is being repaired";
     if (states[index] == proto::PoolStatus::SHELF_STATE_DOWN) {
@@ -81,10 +112,10 @@ std::string explain_missing_shelf_majority(const PoolView& view) {
     }
     causes.push_back(fmt::format("{} {}", view.pool.get_pair().shelves[index].name, cause));
   }
-  if (kShelfCount - causes.size() >= kShelfMajority) return "";
+  if (kQuorumShelfCount - causes.size() >= kShelfMajority) return "";
   return fmt::format("owner {} needs {} of {} shelves, but {}",
-                     view.get_controller_name(get_owner_index(view)), kShelfMajority, kShelfCount,
-                     fmt::join(causes, " and "));
+                     view.get_controller_name(get_owner_index(view)), kShelfMajority,
+                     kQuorumShelfCount, fmt::join(causes, " and "));
 }
 
 // Returns an empty string if every data disk is online and all data has its full redundancy.
@@ -144,6 +175,9 @@ bool PoolView::is_awaiting_creation() const {
 }
 
 std::string PoolView::get_offline_reason() const {
+  if (!replies[0] && is_relay_error(replies[0].error())) {
+    return "its state is unknown: " + replies[0].error().message;
+  }
   if (is_awaiting_creation()) return get_best_reply().takeover_obstacle();
   if (get_server_index()) return explain_missing_shelf_majority(*this);
   if (is_owner_unreachable) return "";
@@ -166,7 +200,7 @@ std::string PoolView::get_takeover_obstacle() const {
   const std::string& obstacle = replies[partner_index]->takeover_obstacle();
   // The partner may not have seen the newest record yet.
   if (obstacle.empty() && record.mirror_state() != proto::MIRROR_STATE_IN_SYNC &&
-      !record.is_disk_log_complete() &&
+      !record.is_disk_log_complete() && record.local_log_ids().empty() &&
       get_running_configuration(pool, *replies[partner_index]).settings.takeover.on_stale_mirror ==
           StaleMirrorPolicy::kOffline) {
     return "the journal mirror is not in sync";
@@ -180,9 +214,13 @@ std::string PoolView::get_redundancy_problem() const {
   if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC) return "is not in sync";
   const std::string obstacle = get_takeover_obstacle();
   if (!obstacle.empty()) return "cannot be taken over: " + obstacle;
+  const auto is_missing = [](int state) {
+    return state != proto::PoolStatus::SHELF_STATE_UP &&
+           state != proto::PoolStatus::SHELF_STATE_UNUSED;
+  };
   for (const Result<proto::PoolStatus>& reply : replies) {
     if (!reply->is_partner_watchdog_up()) return "is not connected to both watchdogs";
-    if (std::ranges::count(reply->shelves(), proto::PoolStatus::SHELF_STATE_UP) != kShelfCount) {
+    if (std::ranges::any_of(reply->shelves(), is_missing)) {
       return "is not connected to all shelves";
     }
   }
@@ -194,6 +232,11 @@ const std::string& PoolView::get_controller_name(size_t controller_index) const 
 }
 
 Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration timeout) {
+  if (needs_relay(pool)) {
+    const auto fetch = fetch_relayed_views(runtime, {pool}, timeout);
+    std::vector<PoolView> views = co_await fetch;
+    co_return std::move(views.front());
+  }
   PoolView view{.pool = pool};
   const Task<> first_reply = fetch_controller_reply(runtime, view, 0, timeout);
   co_await fetch_controller_reply(runtime, view, 1, timeout);
@@ -219,6 +262,9 @@ Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, const ClusterConf
 
 Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, std::vector<PoolLocator> pools,
                                              Duration timeout) {
+  if (!pools.empty() && needs_relay(pools.front())) {
+    co_return co_await fetch_relayed_views(runtime, pools, timeout);
+  }
   std::vector<Task<PoolView>> fetches;
   fetches.reserve(pools.size());
   for (const PoolLocator& pool : pools) {

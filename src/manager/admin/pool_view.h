@@ -22,6 +22,9 @@ struct PoolView {
   proto::MailboxRecord record;
   // The owner does not answer this machine, but the shelves receive its heartbeats.
   bool is_owner_unreachable = false;
+  // record includes that of a majority of the shelves, which were asked because no controller
+  // serves.
+  bool has_read_mailbox = false;
 
   // Returns nullopt if the pool is offline or its owner is unreachable. A controller that has not
   // yet noticed that record names its partner does not count as serving.

@@ -4,6 +4,7 @@
 
 #include "config/controller_values.h"
 #include "config/units.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
@@ -32,6 +33,10 @@ RunningConfiguration get_running_configuration(const PoolLocator& pool,
       pool.get_settings().detection.is_peer_timeout_adaptive;
   running.settings.watchdog.is_hang_timeout_adaptive =
       pool.get_settings().watchdog.is_hang_timeout_adaptive;
+  if (!supports_feature(reported, Feature::kAdaptiveRates)) {
+    running.settings.rebuild.bytes_per_second = pool.get_settings().rebuild.bytes_per_second;
+    running.settings.scrub.bytes_per_second = pool.get_settings().scrub.bytes_per_second;
+  }
   for (const std::string& assignment : reported.setting_assignments()) {
     // A later release can have settings that this one does not know.
     std::ignore = apply_assignment(running.settings, assignment);

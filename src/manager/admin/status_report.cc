@@ -7,6 +7,7 @@
 #include "manager/admin/running_configuration.h"
 #include "protocol/disk_health.h"
 #include "protocol/pool_space.h"
+#include "protocol/replication_rules.h"
 #include "store/disk_manager.h"
 
 namespace pairstore {
@@ -15,6 +16,14 @@ namespace {
 using PairViews = std::span<const PoolView>;  // All pools of one pair.
 
 std::string_view format_state(bool is_up) { return is_up ? "up" : "down"; }
+
+// Where new writes become durable.
+std::string_view format_log_location(const proto::MailboxRecord& record) {
+  if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC || record.is_disk_log_complete()) {
+    return "shelves";
+  }
+  return record.local_log_ids().empty() ? "none" : "controllers";
+}
 
 std::string_view format_mirror_state(proto::MirrorState state) {
   if (state == proto::MIRROR_STATE_IN_SYNC) return "in_sync";
@@ -57,14 +66,18 @@ Json describe_controller(PairViews views, size_t index) {
 
 // Reports the worst state that the shelf has for any pool.
 Json describe_shelf(PairViews views, size_t index) {
-  constexpr std::array kStateNames{"down", "slow", "repairing", "up", "unknown"};
+  constexpr std::array kStateNames{"down", "slow", "repairing", "up", "unused", "unknown"};
   size_t state = kStateNames.size() - 1;
   std::string reason;
   for (const PoolView& view : views) {
     const auto& problems = view.get_best_reply().shelf_problems();
-    if (reason.empty() && problems.size() == kShelfCount) reason = problems[index];
+    if (reason.empty() && std::cmp_less(index, problems.size())) reason = problems[index];
     const auto& shelves = view.get_best_reply().shelves();
-    if (shelves.size() != kShelfCount) continue;
+    if (std::cmp_greater_equal(index, shelves.size())) continue;
+    if (shelves[index] == proto::PoolStatus::SHELF_STATE_UNUSED) {
+      state = std::min(state, kStateNames.size() - 2);
+      continue;
+    }
     // kStateNames follows ShelfState, but has two names for SHELF_STATE_DOWN.
     const bool is_down =
         shelves[index] == proto::PoolStatus::SHELF_STATE_DOWN && !view.is_shelf_slow(index);
@@ -104,11 +117,35 @@ Json list_slow_disks(const PoolView& view) {
   Json names = Json::array();
   for (const proto::DataDiskStatus& disk : view.get_best_reply().redundancy().disks()) {
     if (!disk.is_slow()) continue;
-    names.push_back(
-        get_data_disk_name(view.pool, {static_cast<uint16_t>(disk.shelf_index() % kShelfCount),
-                                       static_cast<uint16_t>(disk.slot_index())}));
+    names.push_back(get_data_disk_name(view.pool, {static_cast<uint16_t>(disk.shelf_index()),
+                                                   static_cast<uint16_t>(disk.slot_index())}));
   }
   return names;
+}
+
+Json describe_protection(const proto::ProtectionStatus& status) {
+  Json overdue_schedules = Json::array();
+  for (const auto& schedule : status.overdue_schedules()) {
+    overdue_schedules.push_back({{"name", schedule.name()}, {"reason", schedule.reason()}});
+  }
+  Json late_replications = Json::array();
+  for (const proto::ReplicationStatus& replication : status.replications()) {
+    const std::string& obstacle = replication.report().obstacle();
+    if (obstacle.empty() &&
+        !is_replication_late(replication.lag_milliseconds(), replication.interval_seconds())) {
+      continue;
+    }
+    late_replications.push_back({{"name", replication.name()},
+                                 {"lag_seconds", replication.lag_milliseconds() / std::milli::den},
+                                 {"reason", obstacle.empty() ? Json() : Json(obstacle)}});
+  }
+  return {{"deleted_volume_count", status.deleted_volume_count()},
+          {"locked_snapshot_count", status.locked_snapshot_count()},
+          {"schedule_count", status.schedule_count()},
+          {"overdue_schedule_count", status.overdue_schedule_count()},
+          {"overdue_schedules", overdue_schedules},
+          {"replication_count", status.replications_size()},
+          {"late_replications", late_replications}};
 }
 
 Json describe_pool(const PoolView& view) {
@@ -133,6 +170,8 @@ Json describe_pool(const PoolView& view) {
           {"state", offline_reason.empty() ? "online" : "offline"},
           {"mirror_state", format_mirror_state(view.record.mirror_state())},
           {"mirror_obstacle", reply.mirror_obstacle()},
+          {"log_location", format_log_location(view.record)},
+          {"local_log_obstacle", reply.local_log_obstacle()},
           {"reason", offline_reason},
           {"owner_unreachable", view.is_owner_unreachable},
           {"takeover_possible", takeover_obstacle.empty()},
@@ -140,6 +179,7 @@ Json describe_pool(const PoolView& view) {
           {"handover_veto", reply.handover_veto()},
           {"giveback_manual", view.record.is_giveback_manual() || !settings.giveback.automatic},
           {"configuration_mismatch", describe_configuration_mismatch(view)},
+          {"key_rotation_pending", reply.is_key_rotation_pending()},
           {"checkpoint_obstacle", reply.checkpoint_obstacle()},
           {"journal_used_bytes", reply.journal_used_bytes()},
           {"journal_size_bytes", journal_size_bytes},
@@ -155,14 +195,19 @@ Json describe_pool(const PoolView& view) {
           {"provisioned_bytes",
            std::min(reply.provisioned_sector_count(), UINT64_MAX / kSectorSize) * kSectorSize},
           {"snapshot_bytes", space.snapshot_bytes()},
-          {"nearly_full",
-           reply.used_bytes() + space.reserved_bytes() > capacity_bytes * kNearlyFullPercent / 100},
+          {"deleted_bytes", space.deleted_bytes()},
+          {"protection", describe_protection(reply.protection())},
+          {"nearly_full", reply.used_bytes() + space.reserved_bytes() >
+                              (capacity_bytes * kNearlyFullPercent / 100) + space.deleted_bytes()},
           {"full", space.is_full()},
           {"days_until_full", space.has_days_until_full() ? Json(space.days_until_full()) : Json()},
           {"yielding_volumes", Json(std::vector<std::string>(reply.yielding_volume_names().begin(),
                                                              reply.yielding_volume_names().end()))},
           {"degraded_bytes", reply.degraded_bytes()},
           {"unprotected_bytes", redundancy.unprotected_bytes()},
+          {"data_column_count", redundancy.data_column_count()},
+          {"parity_column_count", redundancy.parity_column_count()},
+          {"restriping_bytes", redundancy.restriping_bytes()},
           {"lacks_parity_reserve", redundancy.lacks_parity_reserve()},
           {"failed_disk_count", std::ranges::count(redundancy.disks(), false, is_disk_in_service)},
           {"slow_disks", list_slow_disks(view)},
@@ -195,7 +240,7 @@ Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> vie
     for (size_t index = 0; index < kControllerCount; ++index) {
       report["controllers"].push_back(describe_controller(pair_views, index));
     }
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < pair.shelves.size(); ++index) {
       report["shelves"].push_back(describe_shelf(pair_views, index));
     }
     const double survivor_load = estimate_survivor_load(pair_views);

@@ -4,6 +4,7 @@
 
 #include "config/topology.h"
 #include "manager/catalog/request_records.h"
+#include "protocol/name_digest.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -228,8 +229,38 @@ Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
 
 Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout) {
   Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
-  const auto abandoned_copies =
-      entries ? store_.read_prefix(kAbandonedCopyPrefix) : forward_error(entries);
+  return entries ? correct_entries(std::move(*entries), pools, timeout) : forward_error(entries);
+}
+
+Status Catalog::synchronize_differing_pools(Duration timeout) {
+  const Result<Membership> membership = read_membership();
+  const auto entries = membership ? read_entries() : forward_error(membership);
+  const Result<size_t> abandoned_count =
+      entries ? store_.count_keys(kAbandonedCopyPrefix, get_prefix_end(kAbandonedCopyPrefix))
+              : forward_error(entries);
+  if (!abandoned_count) return forward_error(abandoned_count);
+  std::map<std::string, uint64_t> digests;  // By pool name.
+  for (const auto& [name, entry] : **entries) digests[entry.value] ^= compute_name_digest(name);
+
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  const auto replies = pools_.query_pools(pools, kNameDigestSelector, timeout);
+  std::vector<PoolLocator> differing_pools;
+  for (size_t index = 0; index < pools.size(); ++index) {
+    const auto expected = digests.extract(pools[index].get_pool().name);
+    const Result<proto::QueryResult>& reply = replies[index];
+    if (!reply || !reply->has_name_digest() || !reply->moving_names().empty() ||
+        reply->name_digest() != (expected ? expected.mapped() : 0)) {
+      differing_pools.push_back(pools[index]);
+    }
+  }
+  // Only all members together show what to do about a removed pool or an abandoned copy.
+  if (!digests.empty() || *abandoned_count > 0) differing_pools = pools;
+  return differing_pools.empty() ? Status() : correct_entries(**entries, differing_pools, timeout);
+}
+
+Status Catalog::correct_entries(StoredValues entries, const std::vector<PoolLocator>& pools,
+                                Duration timeout) {
+  const auto abandoned_copies = store_.read_prefix(kAbandonedCopyPrefix);
   if (!abandoned_copies) return forward_error(abandoned_copies);
   const auto contents = pools_.query_families(pools, "", timeout);
   Status status;
@@ -252,22 +283,22 @@ Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duratio
   // During a cutover no pool lists the volume, and an entry must keep its name in use.
   Locations holders = omit_abandoned_copies(locations, *abandoned_copies, queried_pools);
   holders.insert(moving_names.begin(), moving_names.end());
-  Status applied = apply_corrections(store_, find_corrections(*entries, holders, queried_pools));
+  Status applied = apply_corrections(store_, find_corrections(entries, holders, queried_pools));
   const Result<Membership> membership = applied ? read_membership() : forward_error(applied);
   if (!membership) return forward_error(membership);
   const bool is_every_member_queried = std::ranges::all_of(
       membership->list_member_pools(),
       [&](const PoolLocator& pool) { return queried_pools.contains(pool.get_pool().name); });
   const std::vector<Correction> released =
-      find_corrections_of_removed_pools(*entries, holders, *membership, is_every_member_queried);
+      find_corrections_of_removed_pools(entries, holders, *membership, is_every_member_queried);
   applied = apply_corrections(store_, released);
-  for (const Correction& correction : released) entries->erase(correction.volume_name);
+  for (const Correction& correction : released) entries.erase(correction.volume_name);
   if (applied && !abandoned_copies->empty() && is_every_member_queried) {
     applied =
         forget_abandoned_copies(store_, *abandoned_copies, locations, moving_names, queried_pools);
   }
   if (!applied) return applied;
-  return status ? check_names_are_unique(locations, *entries, queried_pools) : status;
+  return status ? check_names_are_unique(locations, entries, queried_pools) : status;
 }
 
 Status Catalog::copy_names(const std::vector<PoolLocator>& pools, Duration timeout) {

@@ -3,6 +3,7 @@
 
 #include "manager/catalog/abandoned_copies.h"
 #include "manager/catalog/cluster_file.h"
+#include "manager/catalog/entry_cache.h"
 #include "manager/catalog/membership.h"
 #include "manager/catalog/pool_gateway.h"
 
@@ -22,7 +23,7 @@ struct LocatedFamily {
 class Catalog {
  public:
   Catalog(ClusterFile& cluster_file, KeyValueStore& store, PoolGateway& pools)
-      : cluster_file_(cluster_file), store_(store), pools_(pools) {}
+      : cluster_file_(cluster_file), store_(store), pools_(pools), entries_(store, kVolumePrefix) {}
 
   Result<Membership> read_membership();
   // Applies update to the current membership until the result has been stored, unless
@@ -30,6 +31,8 @@ class Catalog {
   Status update_membership(const std::function<Status(Membership&)>& update,
                            const std::string& request_id = "");
 
+  // Returns the pools' names by volume name. See EntryCache.
+  Result<std::shared_ptr<const StoredValues>> read_entries() { return entries_.read_entries(); }
   // Returns the pool for a volume or snapshot. Asks the pools if the name has no entry.
   Result<PoolLocator> locate_volume(const std::string& name, Duration timeout);
   // Queries that pool, after any cutover that is in progress.
@@ -54,7 +57,9 @@ class Catalog {
   // pools that do not answer and names that are in two pools, after it has corrected all other
   // entries.
   Status synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout);
-  // The same, but a name that is in two pools is no error.
+  // The same for all members, but lists only the pools whose digest of names is not their entries'.
+  Status synchronize_differing_pools(Duration timeout);
+  // Like synchronize_pools(), but a name that is in two pools is no error.
   Status copy_names(const std::vector<PoolLocator>& pools, Duration timeout);
   // Fences pools and then copies their names, so that no unfinished change can add another.
   Status index_pools(const std::vector<PoolLocator>& pools, Duration timeout);
@@ -64,6 +69,9 @@ class Catalog {
  private:
   enum class Presence : uint8_t { kListed, kMoving, kAbsent };
 
+  // Requires that entries were read before the call.
+  Status correct_entries(StoredValues entries, const std::vector<PoolLocator>& pools,
+                         Duration timeout);
   // Asks every pool, and points the entry to one that lists the family, unless it has changed since
   // revision. Fails if the pools that answer lack the family, and another one does not answer.
   Result<Presence> correct_entry(const std::string& name, Revision revision, Duration timeout);
@@ -74,6 +82,7 @@ class Catalog {
   ClusterFile& cluster_file_;
   KeyValueStore& store_;
   PoolGateway& pools_;
+  EntryCache entries_;
 };
 
 // Selects the volume of a volume or snapshot name, and all of its snapshots.

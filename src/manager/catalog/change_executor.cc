@@ -9,6 +9,7 @@
 #include "manager/catalog/wall_clock.h"
 #include "protocol/api/json.h"
 #include "protocol/manager_record_rules.h"
+#include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -46,6 +47,15 @@ bool is_unexpired_request_record(const proto::ManagerRecord& record) {
           record.name().starts_with(kResponsePrefix)) &&
          std::cmp_greater(record.version() / std::micro::den,
                           get_earliest_unix_seconds() - kRequestIdLifetimeSeconds);
+}
+
+// For a pool below feature level 5, which purges a volume that it deletes.
+Status remove_protection(const PoolLocator& pool, proto::Command& command) {
+  if (command.has_delete_volume()) command.mutable_delete_volume()->clear_is_retained();
+  if (!command.has_protection() && command.create_snapshot().lock_seconds() == 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "pool {} has no locks, groups or schedules yet; upgrade both controllers of {}",
+                    pool.get_pool().name, pool.get_pair().name);
 }
 
 }  // namespace
@@ -274,7 +284,12 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
 Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameState& state,
                                              const LocatedFamily& target, Duration timeout) {
   proto::Command command = change.command;
+  if (change.on_target) change.on_target(target.pool);
   command.set_expected_catalog_generation(target.contents.catalog_generation());
+  if (!target.contents.stores_protection()) {
+    if (Status status = remove_protection(target.pool, command); !status)
+      return forward_error(status);
+  }
   const bool is_destructive = command.has_delete_volume() || command.has_delete_snapshot() ||
                               command.has_restore_snapshot();
   if ((is_destructive || target.contents.has_is_request_applied()) &&
@@ -413,11 +428,15 @@ Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const 
         catalog_.wait_for_cutover(change.name, target->pool, target->contents, timeout);
     if (!is_outdated) return forward_error(is_outdated);
     if (*is_outdated) return make_error(ErrorCode::kMoved, "'{}' has moved", change.name);
-    const bool exists = find_volume_info(target->contents, change.name) != nullptr;
+    const proto::VolumeInfo* info = find_volume_info(target->contents, change.name);
     if (change.kind != Change::Kind::kCreation) {
-      return exists ? target : make_missing_volume_error(change.name);
+      if (info == nullptr) return make_missing_volume_error(change.name);
+      const std::string uuid = format_volume_uuid(info->identity());
+      if (change.expected_uuid.empty() || change.expected_uuid == uuid) return target;
+      return make_error(ErrorCode::kNotFound, "volume '{}' has the UUID {}, not {}", change.name,
+                        uuid, change.expected_uuid);
     }
-    if (exists) {
+    if (info != nullptr) {
       return make_error(ErrorCode::kAlreadyExists,
                         "{} '{}' already exists in pool {}; choose another name",
                         get_volume_kind(change.name), change.name, state.entry.value);

@@ -11,9 +11,13 @@ struct Change {
   Kind kind = Kind::kUpdate;
   std::string name;  // Of the volume or snapshot that command creates, updates or deletes.
   proto::Command command;
+  // If not empty, the change fails unless the volume has this UUID, in text form.
+  std::string expected_uuid;
   // Only for a new volume. The argument has the remaining snapshots of its name, if any.
   std::function<Result<PoolLocator>(const Membership&, const std::optional<LocatedFamily>&)>
       choose_pool;
+  // Optional. Gets the pool of each attempt.
+  std::function<void(const PoolLocator&)> on_target;
 };
 
 // Applies each change in three steps: an intent record, which locks the volume's name, the pool

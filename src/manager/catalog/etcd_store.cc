@@ -33,7 +33,8 @@ std::string decode_base64(const std::string& text) {
 // The gateway omits members that are empty, zero or false, and writes 64-bit integers as strings.
 struct TransactionReply {
   bool has_succeeded = false;
-  StoredValues values;  // Of all range requests.
+  StoredValues values;   // Of all range requests.
+  size_t key_count = 0;  // The same.
   Revision store_revision = 0;
   uint64_t raft_term = 0;
 };
@@ -44,7 +45,10 @@ Result<TransactionReply> parse_reply(const std::string& text) try {
   result.store_revision = std::stoull(reply.at("header").value("revision", "0"));
   result.raft_term = std::stoull(reply.at("header").value("raft_term", "0"));
   for (Json& response : reply["responses"]) {
-    for (const Json& entry : response["response_range"]["kvs"]) {
+    if (!response.contains("response_range")) continue;
+    Json& range = response["response_range"];
+    result.key_count += std::stoull(range.value("count", "0"));
+    for (const Json& entry : range["kvs"]) {
       result.values[decode_base64(entry.at("key")).substr(kRootPrefix.size())] = {
           .value = decode_base64(entry.value("value", "")),
           .revision = std::stoull(entry.at("mod_revision").get<std::string>())};
@@ -82,12 +86,11 @@ class EtcdStore final : public KeyValueStore {
     return values;
   }
 
-  Result<StoredValues> read_prefix(const std::string& prefix) override {
-    std::string end_key = prefix;
-    ++end_key.back();
+  Result<StoredValues> read_changes(const std::string& prefix, Revision known_revision) override {
     Json request;
     request["success"][0]["request_range"] = {{"key", encode_key(prefix)},
-                                              {"range_end", encode_key(end_key)}};
+                                              {"range_end", encode_key(get_prefix_end(prefix))},
+                                              {"min_mod_revision", known_revision + 1}};
     auto reply = send_transaction(request);
     if (!reply) return forward_error(reply);
     StoredValues values;
@@ -95,6 +98,15 @@ class EtcdStore final : public KeyValueStore {
       if (key.starts_with(prefix)) values[key.substr(prefix.size())] = std::move(value);
     }
     return values;
+  }
+
+  Result<size_t> count_keys(const std::string& first_key, const std::string& end_key) override {
+    Json request;
+    request["success"][0]["request_range"] = {
+        {"key", encode_key(first_key)}, {"range_end", encode_key(end_key)}, {"count_only", true}};
+    const auto reply = send_transaction(request);
+    if (!reply) return forward_error(reply);
+    return reply->key_count;
   }
 
   Result<bool> commit_transaction(const Transaction& transaction) override {

@@ -36,6 +36,12 @@ struct Transaction {
   std::optional<uint64_t> expected_interruption_count;
 };
 
+// Returns the lowest key above all those with prefix, which must not be empty.
+inline std::string get_prefix_end(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
 // A linearizable store. Its methods block and are thread-safe.
 class KeyValueStore {
  public:
@@ -43,14 +49,18 @@ class KeyValueStore {
 
   // Reads all keys at one point. The result is in their order.
   virtual Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) = 0;
-  // The keys of the result lack prefix.
-  virtual Result<StoredValues> read_prefix(const std::string& prefix) = 0;
+  // Reads the present keys with prefix whose revision is above known_revision. The keys of the
+  // result lack prefix.
+  virtual Result<StoredValues> read_changes(const std::string& prefix, Revision known_revision) = 0;
+  // Counts the present keys from first_key up to, but not including, end_key.
+  virtual Result<size_t> count_keys(const std::string& first_key, const std::string& end_key) = 0;
   // Returns false if a revision or value differs. That includes a change by this very transaction,
   // if it was sent again after a lost reply.
   virtual Result<bool> commit_transaction(const Transaction& transaction) = 0;
   // Increases, before the operation returns, whenever the store may have restarted with older data.
   [[nodiscard]] virtual uint64_t get_interruption_count() const = 0;
 
+  Result<StoredValues> read_prefix(const std::string& prefix) { return read_changes(prefix, 0); }
   Result<StoredValue> read_key(const std::string& key) {
     const auto values = read_keys({key});
     if (!values) return forward_error(values);

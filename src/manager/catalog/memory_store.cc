@@ -15,13 +15,20 @@ class MemoryStore final : public KeyValueStore {
     return values;
   }
 
-  Result<StoredValues> read_prefix(const std::string& prefix) override {
+  Result<StoredValues> read_changes(const std::string& prefix, Revision known_revision) override {
     const std::scoped_lock lock(mutex_);
     StoredValues values;
     for (const auto& [key, value] : values_) {
-      if (key.starts_with(prefix)) values[key.substr(prefix.size())] = value;
+      if (key.starts_with(prefix) && value.revision > known_revision) {
+        values[key.substr(prefix.size())] = value;
+      }
     }
     return values;
+  }
+
+  Result<size_t> count_keys(const std::string& first_key, const std::string& end_key) override {
+    const std::scoped_lock lock(mutex_);
+    return std::distance(values_.lower_bound(first_key), values_.lower_bound(end_key));
   }
 
   Result<bool> commit_transaction(const Transaction& transaction) override {

@@ -4,7 +4,6 @@
 
 #include "config/units.h"
 #include "manager/admin/pool_view.h"
-#include "protocol/unknown_fields.h"
 #include "protocol/volume_rules.h"
 #include "runtime/condition.h"
 
@@ -98,46 +97,14 @@ Result<proto::QueryResult> PoolGateway::query_pool(const PoolLocator& pool,
 
 Status PoolGateway::execute_command(const PoolLocator& pool, const proto::Command& command,
                                     Duration timeout) {
-  if (Status status = check_fields_supported(pool, command, timeout); !status) return status;
-  if (Status status = check_restore_fences_writers(pool, command, timeout); !status) return status;
   const ClientCall<void> call = [&](PoolClient& client) { return client.execute_command(command); };
   return run_task<void>([&](Runtime&) { return call_pool(pool, call, timeout); });
 }
 
-Status PoolGateway::check_fields_supported(const PoolLocator& pool, const proto::Command& command,
-                                           Duration timeout) {
-  if (command.request_digest() != 0) return {};  // The pool has reported feature level 4.
-  const std::optional<std::string> field_name = find_field_after_first_release(command);
-  if (!field_name) return {};
-  // Of all queries, only this one identifies release 0.1.0 in an empty pool. The answer stays
-  // valid, because that release cannot serve a pool after a later one.
-  proto::MoveQuery query;
-  query.mutable_list_moves();
-  const Result<proto::MoveQueryResult> listing = query_moves({pool}, query, timeout).front();
-  if (!listing) return forward_error(listing);
-  if (listing->protocol_version() != 0) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "pool {} runs release 0.1.0, which does not support the option '{}'; nothing "
-                    "was changed; upgrade {} first, as CHANGELOG.md describes",
-                    pool.get_pool().name, *field_name, pool.get_pair().name);
-}
-
-Status PoolGateway::check_restore_fences_writers(const PoolLocator& pool,
-                                                 const proto::Command& command, Duration timeout) {
-  for (const std::string& name : command.restore_snapshot().volume_names()) {
-    const Result<proto::QueryResult> result = query_pool(pool, name, timeout);
-    if (!result) return forward_error(result);
-    if (result->volumes().empty() || result->volumes(0).has_identity()) continue;
-    const proto::VolumeAccess& access = result->volumes(0).access();
-    if (!access.is_shared() && access.writer_host_name() != kAdministratorHostName) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "pool {0} runs release 0.1.0, whose restore would not fence the writers of "
-                      "volume '{1}'; nothing was changed; upgrade {2} first, or stop those writers "
-                      "and run 'pairstore volume {3} {1}'",
-                      pool.get_pool().name, name, pool.get_pair().name,
-                      access.is_shared() ? "unshare" : "release");
-  }
-  return {};
+std::vector<Status> PoolGateway::execute_commands(const std::vector<PoolLocator>& pools,
+                                                  const proto::Command& command, Duration timeout) {
+  return run_queries<void>(
+      pools, [&](PoolClient& client) { return client.execute_command(command); }, timeout);
 }
 
 void PoolGateway::cancel_tasks() {

@@ -57,6 +57,10 @@ class PoolGateway {
                                                           Duration timeout);
   // After a retryable error the command may still be applied.
   Status execute_command(const PoolLocator& pool, const proto::Command& command, Duration timeout);
+  // Sends command, which must be idempotent, to all of pools concurrently. The result is in their
+  // order.
+  std::vector<Status> execute_commands(const std::vector<PoolLocator>& pools,
+                                       const proto::Command& command, Duration timeout);
 
   // Only its thread-safe methods may be called.
   UringRuntime& get_runtime() { return *runtime_; }
@@ -75,13 +79,6 @@ class PoolGateway {
     promise.set_value(co_await running_task);
   }
 
-  // Fails if the pool would ignore a field of command. Releases after 0.1.0 refuse such a command.
-  Status check_fields_supported(const PoolLocator& pool, const proto::Command& command,
-                                Duration timeout);
-  // Release 0.1.0 restores a volume without regard to its writers if it is shared, or if they have
-  // the cluster file. Fails if command restores such a volume.
-  Status check_restore_fences_writers(const PoolLocator& pool, const proto::Command& command,
-                                      Duration timeout);
   void start_task(std::move_only_function<Task<>(Runtime&)> start);
   template <typename T>
   Task<Result<T>> call_pool(PoolLocator pool, ClientCall<T> call, Duration timeout);

@@ -4,11 +4,12 @@
 #include <absl/time/clock.h>
 
 #include "protocol/manager_record_rules.h"
+#include "protocol/replication_rules.h"
 
 namespace pairstore {
 namespace {
 
-constexpr std::array kReplicatedPrefixes{kTokenPrefix, kAbandonedCopyPrefix};
+constexpr std::array kReplicatedPrefixes{kTokenPrefix, kAbandonedCopyPrefix, kRemotePrefix};
 // For a first attempt, so that an offline pool delays a change only briefly.
 constexpr Duration kFirstReplicationTimeout = std::chrono::seconds(1);
 // Outlasts the takeover of a pool.
@@ -155,30 +156,41 @@ Status RecordReplicator::restore_records(std::span<const Result<proto::QueryResu
   return {};
 }
 
-Result<StoredValue> RecordReplicator::read_current_record(const std::string& key, Duration timeout,
-                                                          bool needs_pool) {
-  const Result<Membership> membership = catalog_.read_membership();
-  const auto version =
-      membership ? store_.read_key(kVersionPrefix + key) : forward_error(membership);
-  if (!version) return forward_error(version);
-  const std::vector<PoolLocator> members = membership->list_member_pools();
-  bool has_answer = members.empty();
-  const auto query_pools = [&](const std::vector<PoolLocator>& pools) {
-    auto results = pools_.query_pools(pools, kManagerRecordSelector, timeout);
+std::optional<std::map<std::string, proto::ManagerRecord>> RecordReplicator::sample_replicas(
+    const std::vector<PoolLocator>& pools, Duration timeout) {
+  bool has_answer = pools.empty();
+  const auto query_pools = [&](const std::vector<PoolLocator>& sampled_pools) {
+    auto results = pools_.query_pools(sampled_pools, kManagerRecordSelector, timeout);
     has_answer |= std::ranges::any_of(results, &Result<proto::QueryResult>::has_value);
     return results;
   };
-  auto replicas = sampler_.read_sample(members, std::chrono::steady_clock::now(), query_pools);
-  if (needs_pool && !has_answer) {
-    timeout = kConfirmationTimeout;
-    replicas = query_pools(members);
-    if (!has_answer) return forward_error(replicas.front());
+  const auto replicas = sampler_.read_sample(pools, std::chrono::steady_clock::now(), query_pools);
+  if (!has_answer) return std::nullopt;
+  return select_newest_records(replicas);
+}
+
+Result<bool> RecordReplicator::restore_outdated_records(
+    const std::map<std::string, proto::ManagerRecord>& stored, Duration timeout) {
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> members = membership->list_member_pools();
+  auto newest_records = sample_replicas(members, timeout);
+  if (!newest_records) {
+    const auto replicas = pools_.query_pools(members, kManagerRecordSelector, kConfirmationTimeout);
+    if (std::ranges::none_of(replicas, &Result<proto::QueryResult>::has_value)) {
+      return forward_error(replicas.front());
+    }
+    newest_records = select_newest_records(replicas);
   }
-  if (select_newest_records(replicas)[key].version() >
-      StoredRecord{.version = *version}.get_version()) {
-    if (const Status status = restore_records(replicas); !status) return forward_error(status);
-  }
-  return store_.read_key(key);
+  const auto is_outdated = [&newest_records](const auto& entry) {
+    return (*newest_records)[entry.first].version() > entry.second.version();
+  };
+  if (std::ranges::none_of(stored, is_outdated)) return false;
+  Result<proto::QueryResult> replica;
+  for (const auto& [key, record] : *newest_records) *replica->add_manager_records() = record;
+  const Status status = restore_records({&replica, 1});
+  if (!status) return forward_error(status);
+  return true;
 }
 
 Status RecordReplicator::check_capacity(const std::string& key) {

@@ -29,11 +29,14 @@ class RecordReplicator {
   // Stores the records of replicas that are newer. Ignores the replicas that are errors.
   Status restore_records(std::span<const Result<proto::QueryResult>> replicas);
 
-  // Reads a replicated key, after restoring it if a sample of the pools has a newer version. A
-  // manager that is reverted together with its store has no other sign of that. With needs_pool,
-  // waits longer if no pool answers within timeout, and then fails.
-  Result<StoredValue> read_current_record(const std::string& key, Duration timeout,
-                                          bool needs_pool);
+  // Returns the newest records of a sample of pools, or nullopt if none of them answers.
+  std::optional<std::map<std::string, proto::ManagerRecord>> sample_replicas(
+      const std::vector<PoolLocator>& pools, Duration timeout);
+  // Restores the store, and returns true, if a sample of the pools has a newer version of one of
+  // stored, which is by key. A manager that is reverted together with its store has no other sign
+  // of that. Waits longer if no pool answers within timeout, and then fails.
+  Result<bool> restore_outdated_records(const std::map<std::string, proto::ManagerRecord>& stored,
+                                        Duration timeout);
 
   // Fails if key is new and the pools could not store it, which would fail every synchronization.
   Status check_capacity(const std::string& key);

@@ -58,30 +58,32 @@ Result<bool> DigestReplicas::find_digest(Duration timeout) {
        {std::pair(preferred_pools, std::min(kDigestTimeout, timeout)),
         std::pair(members, timeout / 3)}) {
     const auto results = query_request_digest(pools_, pools, request_id_, attempt_timeout);
-    bool has_answer = false;
+    has_answer_ = false;
     for (size_t index = 0; index < pools.size(); ++index) {
       if (!results[index]) continue;
-      has_answer = true;
+      has_answer_ = true;
       if (results[index]->is_request_applied()) return true;
       if (results[index]->has_is_request_applied() &&
           selected_pools_.size() < kDigestReplicaCount) {
         selected_pools_.push_back(pools[index]);
       }
     }
-    if (has_answer) break;
+    if (has_answer_) break;
   }
   return false;
 }
 
-void DigestReplicas::store_digest(const proto::ManagerRecord& record) {
+bool DigestReplicas::store_digest(const proto::ManagerRecord& record) {
   proto::Command command;
   command.set_request_digest(make_request_digest(request_id_));
   *command.mutable_put_manager_record() = record;
   // An operation that succeeds and changes nothing after the first time.
   if (record.name().empty()) command.mutable_put_manager_record()->set_name("request-digests");
+  bool is_stored = has_answer_ && selected_pools_.empty();
   for (const PoolLocator& pool : selected_pools_) {
-    std::ignore = pools_.execute_command(pool, command, kDigestTimeout);
+    is_stored |= pools_.execute_command(pool, command, kDigestTimeout).has_value();
   }
+  return is_stored;
 }
 
 }  // namespace pairstore

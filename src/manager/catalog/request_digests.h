@@ -29,13 +29,15 @@ class DigestReplicas {
   // because a revocation must then be stored for their return.
   Result<bool> find_digest(Duration timeout);
   // Stores the digest, and record if it has a name, in those of the selected pools that answer.
-  void store_digest(const proto::ManagerRecord& record = {});
+  // Returns true if one has, or if only pools that store no digests have answered find_digest().
+  bool store_digest(const proto::ManagerRecord& record = {});
 
  private:
   Catalog& catalog_;
   PoolGateway& pools_;
   const std::string& request_id_;
   std::vector<PoolLocator> selected_pools_;
+  bool has_answer_ = false;
 };
 
 }  // namespace pairstore

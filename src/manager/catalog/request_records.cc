@@ -14,6 +14,12 @@ std::string make_request_key(const char* prefix, const std::string& request_id) 
   return prefix + request_id.substr(0, request_id.find('/'));
 }
 
+// The effect of an ID with a suffix is one of the request's changes. The intents of the others
+// would overwrite it under kRequestEffectPrefix.
+std::string make_effect_key(const std::string& request_id) {
+  return (request_id.contains('/') ? kRequestPrefix : kRequestEffectPrefix) + request_id;
+}
+
 }  // namespace
 
 std::string make_response_key(const std::string& request_id) {
@@ -30,15 +36,14 @@ void add_request_effect(Transaction& transaction, const std::string& request_id,
                         const std::string& effect) {
   if (request_id.empty()) return;
   add_request_attempt(transaction, request_id);
-  const std::string key = make_request_key(kRequestEffectPrefix, request_id);
+  const std::string key = make_effect_key(request_id);
   transaction.expected_revisions[key] = 0;
   transaction.writes[key] = effect;
 }
 
 Result<std::string> read_request_effect(KeyValueStore& store, const std::string& request_id) {
   if (request_id.empty()) return "";
-  const auto values = store.read_keys(
-      {make_response_key(request_id), make_request_key(kRequestEffectPrefix, request_id)});
+  const auto values = store.read_keys({make_response_key(request_id), make_effect_key(request_id)});
   if (!values) return forward_error(values);
   if (values->at(0).is_present()) return make_answered_error();
   return values->at(1).value;
@@ -82,7 +87,8 @@ Status RequestExpiry::expire_requests(std::chrono::steady_clock::time_point now)
   if (!is_committed) return forward_error(is_committed);
   if (!*is_committed || expired_revision == 0) return {};
   Status status = delete_keys(kLostRequestsPrefix, expired_revision);
-  for (const char* prefix : {kRequestEffectPrefix, kRequestPrefix, kResponsePrefix}) {
+  for (const char* prefix :
+       {kRequestAttemptPrefix, kRequestEffectPrefix, kRequestPrefix, kResponsePrefix}) {
     for (int digits = 0; status && digits < kIdPrefixCount; ++digits) {
       status = delete_keys(fmt::format("{}{:02x}", prefix, digits), expired_revision);
     }

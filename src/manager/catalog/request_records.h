@@ -8,6 +8,7 @@ namespace pairstore {
 
 inline constexpr const char* kRequestPrefix = "requests/";
 inline constexpr const char* kRequestEffectPrefix = "request-effects/";
+inline constexpr const char* kRequestAttemptPrefix = "request-attempts/";
 inline constexpr const char* kResponsePrefix = "responses/";
 inline constexpr const char* kLostRequestsPrefix = "lost-requests/";
 

@@ -57,6 +57,10 @@ interface Pool {
   lost_row_count: number;
   lost_bytes: number;
   fences: { volume: string; writer: string }[];
+  protection: {
+    overdue_schedules: { name: string; reason: string }[];
+    late_replications: { name: string; lag_seconds: number; reason: string | null }[];
+  };
   rebuild: Progress | null;
   scrub: Progress | null;
 }
@@ -108,7 +112,46 @@ interface Volume {
   size_bytes: number;
   used_bytes: number;
   pool: string;
-  hosts: { name: string }[];
+  hosts: { name: string; read_only: boolean; allow_duplicate_writes?: boolean }[];
+}
+
+interface DeletedVolume extends Volume {
+  uuid: string;
+  deleted: string;
+  retained_until: string;
+}
+
+interface Snapshot {
+  name: string;
+  created: string;
+  exclusive_bytes?: number;
+  locked_until?: string;
+  schedule?: string;
+}
+
+interface Replication {
+  name: string;
+  role: string;
+  state: string;
+  remote: string;
+  volumes: string[];
+  interval_seconds: number;
+  recovery_point: string | null;
+  lag_seconds: number;
+  late: boolean;
+  diverged: { snapshot: string; bytes: number } | null;
+  reason: string | null;
+}
+
+interface Schedule {
+  name: string;
+  group: string | null;
+  volumes: string[];
+  interval_seconds: number;
+  keep: number;
+  lock_seconds: number;
+  last_period: string | null;
+  overdue: boolean;
 }
 
 interface VolumeListing {

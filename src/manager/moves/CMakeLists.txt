@@ -1,1 +1,1 @@
-pairstore_add_library(manager_moves pairstore_host_client)
+pairstore_add_library(manager_moves pairstore_copier)

@@ -55,7 +55,7 @@ Task<Status> Cutover::add_destination_ids() {
   commit_.Clear();
   for (const auto& [item_id, image] : images_) {
     if (image.item().kind() == proto::MoveItem::TEMPORARY_SNAPSHOT) continue;
-    if (context_.source_level < kThirdFeatureLevel) {
+    if (!supports_feature(context_.source_level, Feature::kPagedMoves)) {
       commit_.add_destination_ids(image.volume_id());
       continue;
     }

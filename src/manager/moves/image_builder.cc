@@ -6,7 +6,6 @@
 #include "manager/moves/concurrency.h"
 #include "manager/moves/image_plan.h"
 #include "manager/moves/mapped_hosts.h"
-#include "protocol/host_protocol.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -39,6 +38,13 @@ Task<Result<uint64_t>> read_free_bytes(MoveContext& context, uint64_t required_b
     if (!checkpointed) co_return forward_error(checkpointed);
     co_await sleep_for(context.clock, kReclaimPollInterval);
   }
+}
+
+// Returns 0 unless the item is a locked snapshot.
+int64_t get_lock_end(const MoveItem& item) {
+  proto::PoolMetadata::Volume volume;
+  volume.ParseFromString(item.catalog_entry());
+  return volume.protection().lock_end().unix_milliseconds();
 }
 
 class ImageBuilder {
@@ -119,10 +125,12 @@ class ImageBuilder {
       if (image.volume_id() == 0) continue;
       const MoveImage& existing = existing_images_.at(item_id);
       MoveItem item = image.item();
-      if (context_.destination_level < kThirdFeatureLevel) remove_snapshot_group(item);
-      const bool is_current = existing.is_withheld()
-                                  ? can_withhold(image)
-                                  : existing.item().SerializeAsString() == item.SerializeAsString();
+      if (!supports_feature(context_.destination_level, Feature::kSnapshotGroups))
+        remove_snapshot_group(item);
+      const bool is_current =
+          existing.is_withheld()
+              ? can_withhold(image) && get_lock_end(item) == existing.lock_end_unix_milliseconds()
+              : existing.item().SerializeAsString() == item.SerializeAsString();
       if (!is_current) unsaved_images_.push_back(&image);
     }
     return save_images();
@@ -132,7 +140,6 @@ class ImageBuilder {
   // whose bases are complete, such as those of one hour's snapshots, are created and copied
   // together.
   Task<Status> copy_snapshots() {
-    context_.copier.discard_read_ahead();
     std::vector<MoveImage*> batch;
     for (MoveImage& image : std::views::values(images_)) {
       if (image.item().kind() == MoveItem::VOLUME || is_image_complete(image)) continue;
@@ -161,7 +168,6 @@ class ImageBuilder {
     Status status;
     for (uint64_t step_bytes = 0; !images.empty() && step_bytes < kMinStepBytes;) {
       MoveImage& image = *images.front();
-      read_ahead(image.item().id());
       const auto result = co_await find_remaining_changes(image);
       if (!result) {
         status = forward_error(result);
@@ -177,26 +183,8 @@ class ImageBuilder {
       }
       if (is_image_complete(image)) images = images.subspan(1);
     }
-    const Status copy = co_await context_.copier.wait_for_requests();
+    const Status copy = co_await context_.copier.wait_for_jobs();
     co_return status ? copy : status;
-  }
-
-  // Reads the small differences of the snapshots after current_item_id. Each of them would
-  // otherwise add a round trip to the source to its two journal commits in the destination.
-  void read_ahead(VolumeId current_item_id) {
-    read_ahead_item_id_ = std::max(read_ahead_item_id_, current_item_id);
-    for (auto entry = comparisons_.lower_bound({read_ahead_item_id_ + 1, 0});
-         entry != comparisons_.end();
-         entry = comparisons_.lower_bound({read_ahead_item_id_ + 1, 0})) {
-      const VolumeId item_id = entry->first.first;
-      proto::MoveQueryResult result;
-      if (images_.at(item_id).item().kind() != MoveItem::VOLUME &&
-          copy_sizes_.at(item_id) <= kMaxTransferSize && result.ParseFromString(entry->second) &&
-          !context_.copier.try_read_ahead(item_id, collect_changes(result).written_ranges)) {
-        return;
-      }
-      read_ahead_item_id_ = item_id;
-    }
   }
 
   Task<Result<proto::MoveQueryResult>> find_remaining_changes(const MoveImage& image) {
@@ -216,7 +204,6 @@ class ImageBuilder {
   // Encoded results of find_changes, by item ID and offset.
   std::map<std::pair<VolumeId, uint64_t>, std::string> comparisons_;
   size_t cached_bytes_ = 0;
-  VolumeId read_ahead_item_id_ = 0;  // The last that read_ahead() has passed.
 };
 
 }  // namespace

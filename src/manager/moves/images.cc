@@ -17,7 +17,10 @@ void adapt_access_to_destination(const MoveContext& context, proto::MoveItem& it
   access.set_has_same_controllers(!access.writers().empty() &&
                                   context.move.source.get_pair().name ==
                                       context.move.destination.get_pair().name);
-  if (context.destination_level < kFourthFeatureLevel) remove_fourth_level_fields(access);
+  if (!supports_feature(context.destination_level, Feature::kStrictFences))
+    remove_fourth_level_fields(access);
+  if (!supports_feature(context.destination_level, Feature::kSingleWriters))
+    remove_fifth_level_fields(access);
 }
 
 // Moves the elements of the unbounded lists in item.access to commands that append them again.
@@ -96,7 +99,7 @@ bool is_image_complete(const proto::MoveImage& image) {
 }
 
 Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
-  const bool is_at_third_level = context.destination_level >= kThirdFeatureLevel;
+  const bool is_at_third_level = supports_feature(context.destination_level, Feature::kPagedMoves);
   image.set_is_withheld(is_at_third_level && can_withhold(image));
   proto::MoveCommand command;
   *command.mutable_put_image() = image;
@@ -104,7 +107,7 @@ Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
   adapt_access_to_destination(context, *command.mutable_put_image()->mutable_item());
   std::vector<proto::MoveCommand> commands;
   if (command.ByteSizeLong() > kMaxImageCommandSize &&
-      context.destination_level >= kFourthFeatureLevel) {
+      supports_feature(context.destination_level, Feature::kPagedAccess)) {
     commands = extract_access_pages(*command.mutable_put_image()->mutable_item());
   }
   if (const size_t size = command.ByteSizeLong(); size > kMaxImageCommandSize) {
@@ -150,12 +153,6 @@ Task<Result<proto::MoveQueryResult>> find_changes(MoveContext& context,
   query.mutable_find_changes()->set_base_id(image.base_item_id());
   query.mutable_find_changes()->set_offset(offset);
   return context.source.send_query(query);
-}
-
-ChangeSet collect_changes(const proto::MoveQueryResult& result) {
-  ChangeSet changes;
-  for (const proto::VolumeChanges& entry : result.changes()) changes.add_changes(entry);
-  return changes;
 }
 
 }  // namespace pairstore

@@ -27,6 +27,5 @@ Task<Status> delete_image(MoveContext& context, VolumeId item_id);
 // Compares the image's item with its base, from offset to the result's next_position.
 Task<Result<proto::MoveQueryResult>> find_changes(MoveContext& context,
                                                   const proto::MoveImage& image, uint64_t offset);
-ChangeSet collect_changes(const proto::MoveQueryResult& result);
 
 }  // namespace pairstore

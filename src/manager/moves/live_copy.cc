@@ -36,7 +36,7 @@ Task<Status> copy_in_steps(MoveContext& context, const proto::MoveImage& image, 
     context.copier.limit_rate(max_bytes_per_second);
     co_await context.copier.submit_changes(image.item().id(), image.volume_id(), step);
     record_probe("move.live_changes_submitted");
-    Status status = co_await context.copier.wait_for_requests();
+    Status status = co_await context.copier.wait_for_jobs();
     context.copier.limit_rate(0);
     if (status) status = co_await log_copier.catch_up(kMaxLogPassDuration);
     if (!status || changes.written_ranges.get_total_length() == 0) co_return status;

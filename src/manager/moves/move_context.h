@@ -1,7 +1,8 @@
 #pragma once
 
+#include "host/client/pool_client_set.h"
+#include "manager/moves/copy_dispatcher.h"
 #include "manager/moves/move_endpoint.h"
-#include "manager/moves/range_copier.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/moves/volume_move.h"
 #include "protocol/feature_level.h"
@@ -20,7 +21,7 @@ struct MoveContext {
         move(std::move(running_move)),
         source(runtime, move.source, move.id),
         destination(runtime, move.destination, move.id),
-        copier(runtime, source.get_client(), destination.get_client(), progress) {}
+        copier(runtime, source, make_pool_location(move.destination), progress) {}
 
   // Also renews the limit on the hosts' writes, and shows that this mover is alive.
   Task<Result<proto::MoveQueryResult>> report_progress() {
@@ -49,7 +50,7 @@ struct MoveContext {
   MoveEndpoint source;
   MoveEndpoint destination;
   proto::MoveProgress progress;
-  RangeCopier copier;
+  CopyDispatcher copier;
 };
 
 }  // namespace pairstore

@@ -22,8 +22,8 @@ class MoveEndpoint {
   void set_round(uint64_t round) { round_ = round; }
   // Selects the highest protocol version that a pool at that level stores.
   void set_feature_level(FeatureLevel level) {
-    protocol_version_ =
-        level >= kFourthFeatureLevel ? kMoveProtocolVersion : kLiveCopyProtocolVersion;
+    protocol_version_ = supports_feature(level, Feature::kSafeReverts) ? kMoveProtocolVersion
+                                                                       : kLiveCopyProtocolVersion;
   }
 
   Task<Status> execute_command(proto::MoveCommand move_command,

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/test_hooks.h"
+#include "manager/moves/allocation.h"
 #include "manager/moves/concurrency.h"
 #include "manager/moves/image_plan.h"
 #include "manager/moves/mapped_hosts.h"
@@ -114,7 +115,7 @@ Task<Result<uint64_t>> SnapshotFollower::count_unshared_bytes(VolumeId volume_id
   uint64_t unshared_bytes = 0;
   for (const VolumeId id : destination_ids) {
     const Result<ChangeSet> allocation =
-        co_await context_.copier.split_by_destination_allocation(id, ranges);
+        co_await split_by_allocation(context_.clock, context_.destination.get_client(), id, ranges);
     if (!allocation) co_return forward_error(allocation);
     // In the uncopied ranges, the volume's image can still share its base's blocks.
     const uint64_t allocated_bytes = allocation->written_ranges.get_total_length();
@@ -208,13 +209,14 @@ Task<Status> SnapshotFollower::copy_snapshots(VolumeId volume_id, RangeSet range
 
 Task<Status> SnapshotFollower::copy_snapshot(const MoveItem& item, const RangeSet& ranges,
                                              const MoveImage& scratch_image) {
-  const Result<ChangeSet> changes = co_await context_.copier.split_by_allocation(item.id(), ranges);
+  const Result<ChangeSet> changes =
+      co_await split_by_allocation(context_.clock, context_.source.get_client(), item.id(), ranges);
   if (!changes) co_return forward_error(changes);
   context_.progress.set_total_bytes(context_.progress.total_bytes() +
                                     changes->written_ranges.get_total_length());
   co_await context_.copier.submit_changes(item.id(), scratch_image.volume_id(), *changes);
   record_probe("move.new_snapshot_submitted");
-  Status status = co_await context_.copier.wait_for_requests();
+  Status status = co_await context_.copier.wait_for_jobs();
   MoveImage image;
   *image.mutable_item() = item;
   image.set_base_item_id(kScratchItemId);

@@ -7,15 +7,16 @@
 #include <variant>
 
 #include "protocol/pool_state.pb.h"
-#include "protocol/volume_rules.h"
+#include "protocol/protection_rules.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kMaxPrintedNameCount = 20;
 
-// The ID of a recorded group, or the name and time of a possible one.
-using GroupKey = std::variant<uint64_t, std::pair<std::string, int64_t>>;
+// The ID of a recorded group, the name and time of a possible one, or the selector of a volume
+// group or a schedule.
+using GroupKey = std::variant<uint64_t, std::pair<std::string, int64_t>, std::string>;
 
 std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope scope) {
   if (info.snapshot_group_size() > 1) return info.snapshot_group_id();
@@ -24,6 +25,21 @@ std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope
     return std::nullopt;
   }
   return std::pair(split_snapshot_name(info.name()).second, info.snapshot_unix_time());
+}
+
+std::vector<GroupKey> list_group_keys(const proto::VolumeInfo& info, GroupScope scope) {
+  std::vector<GroupKey> keys;
+  if (const auto key = find_group_key(info, scope)) keys.push_back(*key);
+  if (const std::string& name = info.protection().group_name(); !name.empty()) {
+    keys.emplace_back(std::string(kGroupSelector) + name);
+  }
+  for (const auto& schedule : info.protection().schedules()) {
+    keys.emplace_back(std::string(kScheduleSelector) + schedule.name());
+  }
+  if (info.protection().has_replication()) {
+    keys.emplace_back("/replications/" + info.protection().replication().name());
+  }
+  return keys;
 }
 
 // Finds out whether a set of snapshots has every member of their recorded groups.
@@ -99,8 +115,8 @@ std::vector<NameSet> group_volumes(const proto::QueryResult& contents, GroupScop
     const auto [entry, is_new] =
         indexes.try_emplace(split_snapshot_name(info.name()).first, parents.size());
     if (is_new) parents.push_back(entry->second);
-    if (const auto key = find_group_key(info, scope)) {
-      const size_t root = find_root(first_indexes.try_emplace(*key, entry->second).first->second);
+    for (const GroupKey& key : list_group_keys(info, scope)) {
+      const size_t root = find_root(first_indexes.try_emplace(key, entry->second).first->second);
       parents[find_root(entry->second)] = root;
     }
   }

@@ -1,6 +1,6 @@
 // The snapshots of one command are a group. Only one pool has a consistent point, so their volumes
 // must stay in one pool. Below feature level 3 a pool does not record groups, and snapshots with
-// one name and time are a possible group.
+// one name and time are a possible group. A volume group and a schedule count as recorded groups.
 #pragma once
 
 #include <set>

@@ -30,6 +30,14 @@ Status check_pool_version(const PoolLocator& pool, const proto::MoveQueryResult&
                     pool.get_pool().name, kMoveProtocolVersion);
 }
 
+Status check_source_copier(const PoolLocator& pool, const proto::MoveQueryResult& listing) {
+  if (listing.accepts_copy_jobs()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the owner of pool {} runs a release that cannot copy volumes to another pool; "
+                    "upgrade its pair first",
+                    pool.get_pool().name);
+}
+
 // True if the pool still has to clean up after another move of one of the volumes.
 bool has_ending_move(const proto::MoveQueryResult& listing, const MoveExport& state) {
   const auto has_common_name = [&state](const auto& other) {
@@ -66,7 +74,7 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 // Returns at least one page.
 Result<std::vector<NameList>> divide_names(const NameSet& names, const PoolLocator& pool,
                                            FeatureLevel level) {
-  if (names.size() > kMaxNamesPerCommand && level < kThirdFeatureLevel) {
+  if (names.size() > kMaxNamesPerCommand && !supports_feature(level, Feature::kPagedMoves)) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the move has {} volumes, and pool {} takes {} at feature level {}; upgrade "
                       "both of its controllers",
@@ -83,10 +91,12 @@ Result<std::vector<NameList>> divide_names(const NameSet& names, const PoolLocat
 MoveCommand make_start_round_command(const MoveContext& context, const ImageMap& images) {
   MoveCommand command;
   MoveCommand::StartRound& request = *command.mutable_start_round();
-  request.set_logs_snapshots(context.source_level >= kThirdFeatureLevel);
+  request.set_logs_snapshots(supports_feature(context.source_level, Feature::kPagedMoves));
+  request.set_carries_protection(supports_feature(
+      std::min(context.source_level, context.destination_level), Feature::kProtection));
   // Below that level, a destination cannot turn a snapshot's image into a temporary one.
   const bool includes_pinned =
-      request.logs_snapshots() && context.destination_level >= kThirdFeatureLevel;
+      request.logs_snapshots() && supports_feature(context.destination_level, Feature::kPagedMoves);
   auto& ranges = *request.mutable_retained_id_ranges();
   for (const VolumeId id : select_retained_snapshots(images, includes_pinned)) {
     if (!request.logs_snapshots()) {
@@ -140,7 +150,12 @@ class Mover {
     if (!status) co_return forward_error(status);
     context_.source_level = get_feature_level(*listing);
     context_.source.set_feature_level(context_.source_level);
-    if (!listing->exports().empty()) co_return listing->exports(0);
+    if (!listing->exports().empty()) {
+      const MoveExport& state = listing->exports(0);
+      const Status support = check_source_copier(context_.move.source, *listing);
+      if (!support && state.state() == MoveExport::COPYING) co_return forward_error(support);
+      co_return state;
+    }
     // The source keeps a prepared move until it has ended, so an import that is not activated can
     // only be of a move that was cancelled or rolled back.
     MoveExport forgotten;
@@ -366,6 +381,7 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
     }
   }
   Status status = check_pool_version(move.source, *listing);
+  if (status) status = check_source_copier(move.source, *listing);
   if (!status) co_return forward_error(status);
   const auto warning = co_await check_groups_of_volumes(source.get_client(), names);
   if (!warning) co_return forward_error(warning);
@@ -376,7 +392,8 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
   const FeatureLevel level = get_feature_level(*listing);
   const auto pages = divide_names(names, move.source, level);
   if (!pages) co_return forward_error(pages);
-  if (level >= kThirdFeatureLevel) begin.set_volume_count(static_cast<uint32_t>(names.size()));
+  if (supports_feature(level, Feature::kPagedMoves))
+    begin.set_volume_count(static_cast<uint32_t>(names.size()));
   const Task<Status> execution = begin_export(source, command, *pages, request.catalog_generation);
   status = co_await execution;
   if (!status) co_return forward_error(status);

@@ -1,6 +1,7 @@
 #include "manager/moves/write_log_copier.h"
 
 #include "base/test_hooks.h"
+#include "manager/moves/allocation.h"
 
 namespace pairstore {
 namespace {
@@ -35,8 +36,8 @@ Task<Result<uint64_t>> WriteLogCopier::copy_logged_writes(Duration hold_duration
     ChangeSet& changes = entry.second;
     // The sets do not keep the order of the log, so a written range may be a hole by now.
     if (changes.zeroed_ranges.get_total_length() > 0) {
-      Result<ChangeSet> allocation =
-          co_await context_.copier.split_by_allocation(entry.first, changes.written_ranges);
+      Result<ChangeSet> allocation = co_await split_by_allocation(
+          context_.clock, context_.source.get_client(), entry.first, changes.written_ranges);
       if (!allocation) co_return forward_error(allocation);
       changes.zeroed_ranges.add_set(allocation->zeroed_ranges);
       changes.written_ranges = std::move(allocation->written_ranges);
@@ -49,7 +50,7 @@ Task<Result<uint64_t>> WriteLogCopier::copy_logged_writes(Duration hold_duration
                                             entry.second);
   }
   record_probe("move.logged_writes_submitted");
-  status = co_await context_.copier.wait_for_requests();
+  status = co_await context_.copier.wait_for_jobs();
   if (!status) co_return forward_error(status);
   co_return written_bytes;
 }

@@ -1,4 +1,5 @@
 // The console's files hold no data about the cluster, and are served without a token.
+#include "base/audit.h"
 #include "manager/console/assets.h"
 #include "manager/routes/route.h"
 
@@ -21,7 +22,9 @@ Result<ApiResponse> get_asset(Manager&, const ApiRequest& request) {
 }
 
 Result<ApiResponse> describe_session(Manager&, const ApiRequest& request) {
-  return make_json_response({{"name", request.token_name}, {"role", request.token_role}});
+  const std::string& name = request.caller.token_name;
+  return make_json_response({{"name", name.empty() ? kClusterSecretPrincipal : name},
+                             {"role", format_role(request.role)}});
 }
 
 }  // namespace

@@ -1,8 +1,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 
+#include "manager/access/token_hosts.h"
+#include "manager/catalog/request_records.h"
+#include "manager/routes/host_groups.h"
+#include "manager/routes/labels.h"
 #include "manager/routes/route.h"
+#include "protocol/api/credentials.h"
 #include "protocol/host_rules.h"
+#include "protocol/protection_rules.h"
 
 namespace pairstore {
 namespace {
@@ -33,6 +39,8 @@ Json describe_host(const proto::HostRecord& host) {
   if (host.requires_tls()) description["require_tls"] = true;
   for (const std::string& iqn : host.iqns()) description["iqns"].push_back(iqn);
   if (host.allows_multiple_addresses()) description["allow_multiple_addresses"] = true;
+  if (!host.group_name().empty()) description["group"] = host.group_name();
+  add_label_description(host.labels(), description);
   if (credential_ids.size() > 1) description["overlap"] = describe_overlap(host);
   return description;
 }
@@ -80,6 +88,11 @@ Result<ApiResponse> create_host(Manager& manager, const ApiRequest& request) {
   created.set_credential_id(make_id(generate_random_hex(8)));
   read_initiators(request, body, created);
   if (const Status status = body.check_keys({"name"}); !status) return forward_error(status);
+  if (created.name().starts_with(kTokenHostPrefix)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host name '{}' is invalid: the prefix '{}' is reserved for tokens",
+                      created.name(), kTokenHostPrefix);
+  }
   if (const Status status = check_initiators_supported(manager, request); !status) {
     return forward_error(status);
   }
@@ -136,6 +149,75 @@ Result<ApiResponse> update_host(Manager& manager, const ApiRequest& request) {
   });
 }
 
+// A pool below feature level 5 would refuse the host's record at every synchronization.
+Status check_labels_supported(Manager& manager, Duration timeout) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  const auto results = manager.pools.query_pools(pools, std::string(kGroupSelector) + ".", timeout);
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!results[index]) return forward_error(results[index]);
+    if (results[index]->stores_protection()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "pool {} has no labels or host groups yet; upgrade both controllers of {}",
+                      pools[index].get_pool().name, pools[index].get_pair().name);
+  }
+  return {};
+}
+
+Result<ApiResponse> label_host(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const Json members = body.read_object("labels");
+  Status status = body.check_keys({"labels"});
+  if (status) status = check_labels_supported(manager, request.timeout / 2);
+  const Result<LabelList> changes = status ? parse_label_changes(members) : forward_error(status);
+  if (!changes) return forward_error(changes);
+  return change_host(manager, request, [&changes](proto::HostRecord& host) -> Status {
+    const Result<LabelList> labels = merge_labels(host.labels(), *changes);
+    if (!labels) return forward_error(labels);
+    *host.mutable_labels() = *labels;
+    return {};
+  });
+}
+
+// The former group's volumes go first, because a repetition no longer knows that group afterwards.
+Result<ApiResponse> set_host_group(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const std::string group_name = body.read_string("group");
+  const std::string& name = request.parameters.at("name");
+  Status status = body.check_keys({"group"});
+  if (status && !group_name.empty()) status = validate_volume_name(group_name, "host group");
+  if (status) status = check_labels_supported(manager, request.timeout / 2);
+  auto host = status ? manager.hosts.find_host(name, request.timeout) : forward_error(status);
+  if (!host) return forward_error(host);
+  if (host->is_remote() || is_token_host(*host)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host '{}' belongs to a remote or a token, so it can have no group", name);
+  }
+  const std::string former_name = host->group_name();
+  const std::string update_id = request.id.empty() ? "" : request.id + "/group";
+  const Result<std::string> effect = read_request_effect(*manager.store, update_id);
+  if (!effect) return forward_error(effect);
+  // A later request has superseded an earlier attempt of this one.
+  if (!effect->empty() && former_name != group_name) return respond_with_host(host);
+  host->set_group_name(group_name);
+  status = unmap_group_volumes(manager, request, *host, former_name);
+  const auto set_group = [&](proto::HostRecord& record) -> Status {
+    if (is_host_deleted(record)) return make_missing_host_error(name);
+    if (record.group_name() != former_name) {
+      return make_error(ErrorCode::kUnavailable,
+                        "another request has changed the group of '{}'; retry", name);
+    }
+    record.set_group_name(group_name);
+    return {};
+  };
+  host = status ? manager.hosts.update_host(name, set_group, update_id, request.timeout)
+                : forward_error(status);
+  status = host ? unmap_group_volumes(manager, request, *host, former_name) : forward_error(host);
+  if (status) status = map_group_volumes(manager, request, *host);
+  return respond_with_host(status ? host : forward_error(status));
+}
+
 Result<ApiResponse> rotate_credential(Manager& manager, const ApiRequest& request) {
   return change_host(manager, request, [](proto::HostRecord& host) {
     host.set_credential_id(make_id(generate_random_hex(8)));
@@ -155,7 +237,10 @@ Result<ApiResponse> start_overlap(Manager& manager, const ApiRequest& request) {
   }
   const Status supported =
       manager.hosts.check_third_level("credentials cannot overlap", request.timeout / 2);
-  if (!supported) return forward_error(supported);
+  // A pool ends the overlap by its nodes' clocks, also if this machine's is behind.
+  const auto start_seconds =
+      supported ? manager.hosts.fetch_latest_unix_seconds() : forward_error(supported);
+  if (!start_seconds) return forward_error(start_seconds);
   return change_host(manager, request, [&](proto::HostRecord& host) -> Status {
     const std::vector<CredentialId> valid_ids = list_valid_credentials(host);
     if (valid_ids.size() > 1) {
@@ -168,7 +253,8 @@ Result<ApiResponse> start_overlap(Manager& manager, const ApiRequest& request) {
     aliases.set_credential_id(host.credential_id());
     aliases.set_current_id(make_id(generate_random_hex(8)));
     aliases.set_previous_id(valid_ids.front());
-    const absl::Time end_time = absl::Now() + absl::Seconds(duration_seconds.value_or(0) + 1);
+    const absl::Time end_time = std::max(absl::Now(), absl::FromUnixSeconds(*start_seconds)) +
+                                absl::Seconds(duration_seconds.value_or(0) + 1);
     aliases.set_end_unix_seconds(duration_seconds ? absl::ToUnixSeconds(end_time) : 0);
     return {};
   });
@@ -182,15 +268,17 @@ Result<ApiResponse> end_overlap(Manager& manager, const ApiRequest& request) {
 }
 
 Result<ApiResponse> delete_host(Manager& manager, const ApiRequest& request) {
-  const auto mark_deleted = [](proto::HostRecord& host) -> Status {
+  ObjectReader body(request.body);
+  const std::string expected_id = body.read_string("credential_id");
+  if (const Status status = body.check_keys(); !status) return forward_error(status);
+  const auto mark_deleted = [&expected_id](proto::HostRecord& host) -> Status {
     if (host.version() == 0) return make_missing_host_error(host.name());
-    host.clear_credential_id();
-    host.clear_aliases();
-    host.clear_nqn();
-    host.clear_allows_nqn_alone();
-    host.clear_requires_tls();
-    host.clear_iqns();
-    host.clear_allows_multiple_addresses();
+    if (!expected_id.empty() && !is_host_deleted(host) &&
+        !is_credential_valid(host, parse_credential_id(expected_id).value_or(0))) {
+      return make_error(ErrorCode::kNotFound, "host '{}' does not have the credential {}",
+                        host.name(), expected_id);
+    }
+    mark_host_deleted(host);
     return {};
   };
   const auto host = manager.hosts.update_host(request.parameters.at("name"), mark_deleted,
@@ -202,29 +290,67 @@ Result<ApiResponse> show_host(Manager& manager, const ApiRequest& request) {
   return respond_with_host(manager.hosts.find_host(request.parameters.at("name"), request.timeout));
 }
 
-Result<ApiResponse> list_hosts(Manager& manager, const ApiRequest& request) {
-  const Result<HostRecords> records = manager.hosts.list_hosts(request.timeout);
-  if (!records) return forward_error(records);
-  Json hosts = Json::array();
-  for (const auto& [name, host] : *records) {
-    if (!is_host_deleted(host)) hosts.push_back(describe_host(host));
+Result<ApiResponse> export_host_secrets(Manager& manager, const ApiRequest& request) {
+  const auto host = manager.hosts.find_host(request.parameters.at("name"), request.timeout);
+  if (!host) return forward_error(host);
+  // The credential would let an operator act as another cluster, or as another token.
+  if (host->is_remote() || is_token_host(*host)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "host '{}' belongs to a remote or a token, so it has no host file",
+                      host->name());
   }
-  return make_json_response({{"hosts", hosts}});
+  Json description = describe_host(*host);
+  description["secrets"] = derive_host_secrets(
+      manager.cluster_file.load_config().secret,
+      {host->name(), list_valid_credentials(*host).front()}, !host->iqns().empty());
+  return make_json_response(description);
+}
+
+Result<ApiResponse> list_hosts(Manager& manager, const ApiRequest& request) {
+  const Result<ListingFilter> filter = ListingFilter::parse(request);
+  const auto records = filter ? manager.hosts.list_hosts(request.timeout) : forward_error(filter);
+  if (!records) return forward_error(records);
+  const std::string group_name = get_text_parameter(request, "group");
+  Json listing{{"hosts", Json::array()}};
+  for (const auto& [name, host] : *records) {
+    if (is_host_deleted(host) || name < filter->first_name || !filter->matches_name(name) ||
+        !filter->matches_labels(host.labels()) ||
+        (!group_name.empty() && host.group_name() != group_name)) {
+      continue;
+    }
+    if (filter->max_count != 0 && listing["hosts"].size() == filter->max_count) {
+      listing["next"] = name;
+      break;
+    }
+    listing["hosts"].push_back(describe_host(host));
+  }
+  return make_json_response(listing);
 }
 
 }  // namespace
 
 std::vector<Route> list_host_routes() {
   return {
-      {"GET", "/v1/hosts", Role::kReadOnly, list_hosts},
-      {"POST", "/v1/hosts", Role::kAdministrator, create_host},
+      {"GET",
+       "/v1/hosts",
+       Role::kReadOnly,
+       list_hosts,
+       {"match", "label", "group", "start", "limit"}},
+      {"PATCH", "/v1/hosts/{name}/labels", Role::kOperator, label_host},
+      {"PUT", "/v1/hosts/{name}/group", Role::kOperator, set_host_group},
+      {"POST", "/v1/hosts", Role::kOperator, create_host},
       {"GET", "/v1/hosts/{name}", Role::kReadOnly, show_host},
-      {"PATCH", "/v1/hosts/{name}", Role::kAdministrator, update_host},
-      {"DELETE", "/v1/hosts/{name}", Role::kAdministrator, refuse_options<delete_host>},
-      {"POST", "/v1/hosts/{name}/credential", Role::kAdministrator,
-       refuse_options<rotate_credential>},
-      {"POST", "/v1/hosts/{name}/overlap", Role::kAdministrator, start_overlap},
-      {"DELETE", "/v1/hosts/{name}/overlap", Role::kAdministrator, refuse_options<end_overlap>}};
+      {"PATCH", "/v1/hosts/{name}", Role::kOperator, update_host},
+      {"DELETE", "/v1/hosts/{name}", Role::kAdministrator, delete_host},
+      {"POST", "/v1/hosts/{name}/credential", Role::kOperator, refuse_options<rotate_credential>},
+      {.method = "POST",
+       .path = "/v1/hosts/{name}/secrets",
+       .required_role = Role::kOperator,
+       .handle = refuse_options<export_host_secrets>,
+       .has_secret_response = true,
+       .is_repeatable = true},
+      {"POST", "/v1/hosts/{name}/overlap", Role::kOperator, start_overlap},
+      {"DELETE", "/v1/hosts/{name}/overlap", Role::kOperator, refuse_options<end_overlap>}};
 }
 
 }  // namespace pairstore

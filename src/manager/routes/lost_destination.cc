@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kMinInspectionTimeout = std::chrono::seconds(1);
 
-// The controller's machine is reachable, and no process listens on the pool's port.
+// No process listens on the pool's port, or a firewall rejects the manager.
 bool is_connection_refused(const Error& error) {
   return error.message.contains(std::generic_category().message(ECONNREFUSED));
 }
@@ -87,12 +87,20 @@ Status check_destination_is_lost(Manager& manager, const proto::MoveExport& stat
 
 // Sets the catalog first: if the revert then fails, the move is still listed for a retry.
 Status abandon_destination(Manager& manager, const PoolLocator& source,
-                           const proto::MoveExport& state, Duration timeout) {
+                           const proto::MoveExport& state, bool is_confirmed_stopped,
+                           Duration timeout) {
   // A mover advances this generation before it lets a restarted destination serve.
   const auto family = manager.pools.query_family(source, state.volume_names(0), timeout);
   Status status =
       family ? check_destination_is_lost(manager, state, timeout) : forward_error(family);
   const std::string& lost_pool_name = state.destination().pool_name();
+  if (status && !is_confirmed_stopped) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the manager does not reach pool {}, which may still serve its hosts; make "
+                      "sure that both of its controllers are stopped or powered off, and confirm "
+                      "that with --destination-stopped",
+                      lost_pool_name);
+  }
   for (const std::string& name : state.volume_names()) {
     if (status) status = manager.catalog.reassign_name(name, source, lost_pool_name);
   }

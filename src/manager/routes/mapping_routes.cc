@@ -68,14 +68,14 @@ Result<ApiResponse> clear_persistent_reservation(Manager& manager, const ApiRequ
 }  // namespace
 
 std::vector<Route> list_mapping_routes() {
-  return {{"PUT", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, map_volume},
-          {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator,
-           refuse_options<unmap_volume>},
-          {"PUT", "/v1/volumes/{name}/shared", Role::kAdministrator, set_shared},
-          {"PUT", "/v1/volumes/{name}/writer", Role::kAdministrator, set_writer},
-          {"POST", "/v1/volumes/{name}/unfence", Role::kAdministrator, lift_fence},
-          {"DELETE", "/v1/volumes/{name}/persistent-reservation", Role::kAdministrator,
-           refuse_options<clear_persistent_reservation>}};
+  return {
+      {"PUT", "/v1/volumes/{name}/hosts/{host}", Role::kOperator, map_volume},
+      {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kOperator, refuse_options<unmap_volume>},
+      {"PUT", "/v1/volumes/{name}/shared", Role::kOperator, set_shared},
+      {"PUT", "/v1/volumes/{name}/writer", Role::kOperator, set_writer},
+      {"POST", "/v1/volumes/{name}/unfence", Role::kOperator, lift_fence},
+      {"DELETE", "/v1/volumes/{name}/persistent-reservation", Role::kOperator,
+       refuse_options<clear_persistent_reservation>}};
 }
 
 }  // namespace pairstore

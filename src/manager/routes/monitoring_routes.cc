@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
+#include "manager/admin/device_report.h"
 #include "manager/admin/event_reader.h"
 #include "manager/admin/host_path_report.h"
 #include "manager/admin/pool_move.h"
@@ -51,6 +52,10 @@ Task<Result<Json>> fetch_host_paths(const ClusterConfig& config, Runtime& runtim
   co_return describe_host_paths(views);
 }
 
+Task<Result<Json>> fetch_devices(const ClusterConfig& config, Runtime& runtime) {
+  co_return co_await fetch_device_report(runtime, config);
+}
+
 Task<Result<Json>> fetch_events(EventReader reader, uint64_t limit, Runtime& runtime) {
   co_return co_await reader.fetch_new_events(runtime, limit);
 }
@@ -62,7 +67,8 @@ Task<Result<Json>> collect_move_results(Task<MoveResults> moves) {
   ErrorCode error_code = ErrorCode::kOk;
   for (const Result<std::string>& result : results) {
     lines.push_back(result ? *result : result.error().message);
-    if (!result) error_code = result.error().code;
+    // One pool's refusal must not hide that another's outcome is unknown.
+    if (!result && !Error{error_code, ""}.is_retryable()) error_code = result.error().code;
   }
   if (error_code != ErrorCode::kOk)
     co_return make_error(error_code, "{}", absl::StrJoin(lines, "\n"));
@@ -105,14 +111,19 @@ Result<ApiResponse> list_events(Manager& manager, const ApiRequest& request) {
 
 template <auto kMovePools>
 Result<ApiResponse> move_pools(Manager& manager, const ApiRequest& request) {
+  const ClusterConfig config = make_caller_config(manager, request);
   const Result<ControllerLocator> controller =
-      find_controller(manager.cluster_file.load_config(), request.parameters.at("name"));
+      find_controller(config, request.parameters.at("name"));
   if (!controller) return forward_error(controller);
   for (size_t count = 1;; ++count) {
     const auto views = fetch_views_before_response(manager, request, controller->pair_pools);
     if (!views) return forward_error(views);
     MoveOptions options{.timeout = kMoveTimeout};
     for (const PoolView& view : *views) {
+      for (size_t index = 0; index < kControllerCount; ++index) {
+        options.request_fences[{view.pool.get_pool().name, index}] =
+            view.replies[index] ? view.replies[index]->request_fence() : 0;
+      }
       if (view.record.epoch() == 0) continue;  // No node has answered.
       options.max_takeover_epochs[view.pool.get_pool().name] = view.record.epoch();
     }
@@ -123,6 +134,12 @@ Result<ApiResponse> move_pools(Manager& manager, const ApiRequest& request) {
         count == kMaxPoolMoveAttemptCount)
       return response;
   }
+}
+
+void fence_pool_moves(Manager& manager, const ApiRequest& request) {
+  const Result<ControllerLocator> controller =
+      find_controller(manager.cluster_file.load_config(), request.parameters.at("name"));
+  if (controller) advance_request_fences(manager, controller->pair_pools);
 }
 
 Route make_monitoring_route(std::string_view path, decltype(Route::handle) handle,
@@ -140,17 +157,20 @@ Route make_monitoring_route(std::string_view path, decltype(Route::handle) handl
 std::vector<Route> list_monitoring_routes() {
   return {make_monitoring_route("/v1/status", report_cluster_state<fetch_status>),
           make_monitoring_route("/v1/host-paths", report_cluster_state<fetch_host_paths>),
+          make_monitoring_route("/v1/devices", report_cluster_state<fetch_devices>),
           make_monitoring_route("/v1/events", list_events, {"pair", "type", "limit"}),
           {.method = "POST",
            .path = "/v1/controllers/{name}/takeover",
-           .required_role = Role::kAdministrator,
+           .required_role = Role::kOperator,
            .handle = refuse_options<move_pools<take_over_controller>>,
-           .is_for_recovery = true},
+           .is_for_recovery = true,
+           .fence_attempts = fence_pool_moves},
           {.method = "POST",
            .path = "/v1/controllers/{name}/giveback",
-           .required_role = Role::kAdministrator,
+           .required_role = Role::kOperator,
            .handle = refuse_options<move_pools<give_back_to_controller>>,
-           .is_for_recovery = true}};
+           .is_for_recovery = true,
+           .fence_attempts = fence_pool_moves}};
 }
 
 }  // namespace pairstore

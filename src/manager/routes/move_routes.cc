@@ -270,12 +270,13 @@ Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
 Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   const bool accepts_data_loss = body.read_boolean("accept_data_loss").value_or(false);
+  const bool is_destination_stopped = body.read_boolean("destination_stopped").value_or(false);
   if (const Status status = body.check_keys(); !status) return forward_error(status);
   const Result<LocatedMove> found = fetch_requested_move(manager, request);
   if (!found) return forward_error(found);
   if (accepts_data_loss && is_in_cutover(found->state)) {
-    const Status status =
-        abandon_destination(manager, found->source, found->state, request.timeout);
+    const Status status = abandon_destination(manager, found->source, found->state,
+                                              is_destination_stopped, request.timeout);
     if (!status) return forward_error(status);
   }
   // After a revert, the cancellation fails only if the move had finished first.
@@ -321,11 +322,17 @@ Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
 }  // namespace
 
 std::vector<Route> list_move_routes() {
-  return {{"GET", "/v1/moves", Role::kReadOnly, list_moves},
-          {"POST", "/v1/moves", Role::kAdministrator, create_move},
-          {"GET", "/v1/moves/{id}", Role::kReadOnly, show_move},
-          {"DELETE", "/v1/moves/{id}", Role::kAdministrator, delete_move},
-          {"POST", "/v1/pairs/{name}/drain", Role::kAdministrator, refuse_options<drain_pair>}};
+  return {
+      {"GET", "/v1/moves", Role::kReadOnly, list_moves},
+      {"POST", "/v1/moves", Role::kOperator, create_move},
+      {"GET", "/v1/moves/{id}", Role::kReadOnly, show_move},
+      {.method = "DELETE",
+       .path = "/v1/moves/{id}",
+       .required_role = Role::kOperator,
+       .handle = delete_move,
+       .endangers_locked_data =
+           [](const ApiRequest& request) { return is_option_set(request, "accept_data_loss"); }},
+      {"POST", "/v1/pairs/{name}/drain", Role::kAdministrator, refuse_options<drain_pair>}};
 }
 
 }  // namespace pairstore

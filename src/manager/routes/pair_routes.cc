@@ -1,6 +1,7 @@
 #include "config/topology.h"
 #include "manager/catalog/request_records.h"
 #include "manager/routes/route.h"
+#include "protocol/protection_rules.h"
 
 namespace pairstore {
 namespace {
@@ -110,9 +111,23 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
   return manager.catalog.synchronize_pools(pools, timeout);
 }
 
+// A drain leaves the deleted volumes behind.
+Json list_remaining_deletions(Manager& manager, const std::vector<PoolLocator>& pools,
+                              Duration timeout) {
+  Json response = Json::object();
+  for (const auto& contents :
+       manager.pools.query_pools(pools, std::string(kDeletedVolumeSelector), timeout)) {
+    if (!contents) continue;
+    for (const auto& volume : contents->volumes())
+      response["deleted_volumes"].push_back(volume.name());
+  }
+  return response;
+}
+
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
+  Json response = Json::object();
   Status status = manager.catalog.update_membership(
       [&](Membership& membership) -> Status {
         const Membership previous = membership;
@@ -123,7 +138,9 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
         if (state == PairState::kDraining) {
           // In this order, a move that ends between the two checks has left its volumes here.
           const Status idle = check_no_export_targets(manager, previous, *pools, request.timeout);
-          return idle ? check_pair_is_empty(manager, *pools, request.timeout) : idle;
+          Status empty = idle ? check_pair_is_empty(manager, *pools, request.timeout) : idle;
+          if (empty) response = list_remaining_deletions(manager, *pools, request.timeout);
+          return empty;
         }
         return make_error(ErrorCode::kFailedPrecondition,
                           "{0} is {1}; run `pairstore pair drain {0}` first", name,
@@ -137,7 +154,8 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
     constexpr Duration kCopyTimeout = std::chrono::seconds(1);
     std::ignore = manager.catalog.copy_names(remaining->list_member_pools(), kCopyTimeout);
   }
-  return make_status_response(status);
+  if (!status) return forward_error(status);
+  return make_json_response(response);
 }
 
 Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {
@@ -161,7 +179,11 @@ Status confirm_membership(Manager& manager, const ApiRequest& request) {
 std::vector<Route> list_pair_routes() {
   return {{"GET", "/v1/pairs", Role::kReadOnly, list_pairs},
           {"PUT", "/v1/pairs/{name}", Role::kAdministrator, refuse_options<add_pair>},
-          {"DELETE", "/v1/pairs/{name}", Role::kAdministrator, refuse_options<remove_pair>},
+          {.method = "DELETE",
+           .path = "/v1/pairs/{name}",
+           .required_role = Role::kAdministrator,
+           .handle = refuse_options<remove_pair>,
+           .endangers_locked_data = is_always_true},
           {"POST", "/v1/catalog/rebuild", Role::kAdministrator, refuse_options<rebuild_catalog>}};
 }
 

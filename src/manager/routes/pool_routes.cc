@@ -67,13 +67,21 @@ Result<ApiResponse> create_missing_pool(Manager& manager, const ApiRequest& requ
   if (!home_owner) return forward_error(home_owner);
   Status status = may_recreate ? Status() : check_pool_is_new(manager, *pool, request.timeout);
   if (status) {
+    const ClusterConfig config = make_caller_config(manager, request);
+    const Result<PoolLocator> caller_pool = find_pool(config, pool->get_pool().name);
+    if (!caller_pool) return forward_error(caller_pool);
     status = manager.pools.run_task<void>([&](Runtime& runtime) {
-      return create_pool(runtime, *pool, /*is_new_cluster=*/false, request.timeout,
-                         home_owner->incarnation());
+      return create_pool(runtime, *caller_pool, /*is_new_cluster=*/false, request.timeout,
+                         &*home_owner);
     });
   }
   if (!status) return forward_error(status);
   return make_json_response({{"created", true}});
+}
+
+void fence_pool_creation(Manager& manager, const ApiRequest& request) {
+  const auto pool = find_pool(manager.cluster_file.load_config(), request.parameters.at("name"));
+  if (pool) advance_request_fences(manager, {*pool});
 }
 
 }  // namespace
@@ -83,7 +91,11 @@ std::vector<Route> list_pool_routes() {
            .path = "/v1/pools/{name}",
            .required_role = Role::kAdministrator,
            .handle = create_missing_pool,
-           .is_for_recovery = true}};
+           .is_for_recovery = true,
+           .fence_attempts = fence_pool_creation,
+           .endangers_locked_data = [](const ApiRequest& request) {
+             return is_option_set(request, "recreate");
+           }}};
 }
 
 }  // namespace pairstore

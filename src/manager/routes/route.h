@@ -1,8 +1,8 @@
 // The route table of the REST API. docs/openapi.yaml describes every route under /v1.
 #pragma once
 
+#include "manager/access/authorization.h"
 #include "manager/manager.h"
-#include "manager/tokens.h"
 #include "protocol/api/messages.h"
 
 namespace pairstore {
@@ -18,16 +18,38 @@ struct Route {
   // It reports an outage or brings pools online, so it must work while no pool answers, or the
   // store is unavailable. A repetition must destroy no data.
   bool is_for_recovery = false;
+  // For such a route: makes the controllers refuse the commands of every attempt that has begun.
+  void (*fence_attempts)(Manager& manager, const ApiRequest& request) = nullptr;
+  // It ignores a request's ID, because a repetition is harmless or is the client's decision.
+  bool is_repeatable = false;
+  // It changes nothing although its method is not GET, so the audit log omits a success.
+  bool is_query = false;
+  // True if the request could destroy or hide locked snapshots. See check_no_locks_exist().
+  bool (*endangers_locked_data)(const ApiRequest& request) = nullptr;
+  // For the audit log, instead of the method, the path and the body.
+  std::string (*describe_action)(Manager& manager, const ApiRequest& request) = nullptr;
 };
+
+inline bool is_always_true(const ApiRequest& /*request*/) { return true; }
+// True if the request's body has the member key, with the value true.
+bool is_option_set(const ApiRequest& request, const std::string& key);
 
 std::vector<Route> list_volume_routes();
 std::vector<Route> list_host_routes();
 std::vector<Route> list_mapping_routes();
+std::vector<Route> list_host_group_routes();
 std::vector<Route> list_snapshot_routes();
+std::vector<Route> list_deleted_volume_routes();
+std::vector<Route> list_group_routes();
+std::vector<Route> list_remote_routes();
+std::vector<Route> list_replication_routes();
 std::vector<Route> list_pair_routes();
 std::vector<Route> list_pool_routes();
 std::vector<Route> list_move_routes();
 std::vector<Route> list_token_routes();
+std::vector<Route> list_relay_routes();
+std::vector<Route> list_audit_routes();
+std::vector<Route> list_attachment_routes();
 std::vector<Route> list_monitoring_routes();
 std::vector<Route> list_activity_routes();
 std::vector<Route> list_console_routes();

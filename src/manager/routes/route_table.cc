@@ -30,18 +30,13 @@ const std::vector<Route>& get_routes() {
   static const std::vector<Route> routes = [] {
     std::vector<Route> all_routes;
     for (const auto list_routes : {
-             list_service_routes,
-             list_volume_routes,
-             list_host_routes,
-             list_mapping_routes,
-             list_snapshot_routes,
-             list_pair_routes,
-             list_pool_routes,
-             list_move_routes,
-             list_token_routes,
-             list_monitoring_routes,
-             list_activity_routes,
-             list_console_routes,
+             list_service_routes,        list_volume_routes,     list_host_routes,
+             list_mapping_routes,        list_host_group_routes, list_snapshot_routes,
+             list_deleted_volume_routes, list_group_routes,      list_remote_routes,
+             list_replication_routes,    list_pair_routes,       list_pool_routes,
+             list_move_routes,           list_token_routes,      list_relay_routes,
+             list_audit_routes,          list_attachment_routes, list_monitoring_routes,
+             list_activity_routes,       list_console_routes,
          }) {
       std::ranges::copy(list_routes(), std::back_inserter(all_routes));
     }
@@ -92,6 +87,10 @@ Result<Route> match_route(ApiRequest& request) {
   }
   return make_error(ErrorCode::kNotFound, "there is no route {} {}; GET /v1/routes lists them",
                     request.method, request.path);
+}
+
+bool is_option_set(const ApiRequest& request, const std::string& key) {
+  return request.body.value(key, Json()) == Json(true);
 }
 
 std::string get_text_parameter(const ApiRequest& request, const std::string& name) {

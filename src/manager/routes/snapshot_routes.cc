@@ -1,10 +1,10 @@
-#include <absl/time/time.h>
-
 #include <ctime>
 #include <set>
 
+#include "manager/routes/protection_queries.h"
 #include "manager/routes/volume_listing.h"
 #include "protocol/host_protocol.h"
+#include "protocol/protection_rules.h"
 #include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 
@@ -18,11 +18,10 @@ constexpr size_t kMaxGroupCommandSize = kMaxCommandSize - 512;
 
 Json describe_snapshot(const LocatedVolume& snapshot) {
   const auto [volume_name, name] = split_snapshot_name(snapshot.info.name());
-  const absl::Time creation_time = absl::FromUnixSeconds(snapshot.info.snapshot_unix_time());
   Json description{{"volume", volume_name},
                    {"name", name},
                    {"uuid", format_volume_uuid(snapshot.info.identity())},
-                   {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
+                   {"created", format_unix_seconds(snapshot.info.snapshot_unix_time())},
                    {"size_bytes", snapshot.info.size_bytes()},
                    {"pool", snapshot.pool.get_pool().name}};
   if (snapshot.info.has_exclusive_bytes())
@@ -33,20 +32,34 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
   if (snapshot.info.snapshot_group_size() > 1) {
     description["group"] = fmt::format("{:016x}", snapshot.info.snapshot_group_id());
   }
+  if (const auto& protection = snapshot.info.protection(); protection.has_lock_end()) {
+    description["locked_until"] = format_deadline(protection.lock_end());
+  }
+  if (snapshot.info.protection().run_number() != 0) {
+    description["schedule"] = name.substr(0, name.size() - kPeriodSuffixLength);
+  }
+  if (const auto& protection = snapshot.info.protection(); protection.has_recovery_point()) {
+    description["replication"] = protection.recovery_point().replication_name();
+  }
   return description;
 }
 
-Result<SnapshotSet> parse_snapshot_set(ObjectReader body) {
+Result<SnapshotSet> parse_snapshot_set(Manager& manager, ObjectReader body, Duration timeout) {
   SnapshotSet snapshots;
   snapshots.set_name(body.read_string("name"));
-  const std::vector<std::string> volume_names = body.read_strings("volumes");
-  Status status = body.check_keys({"name", "volumes"});
-  if (status && volume_names.empty()) {
+  const std::vector<std::string> listed_names = body.read_strings("volumes");
+  const std::string group_name = body.read_string("group");
+  Status status = body.check_keys({"name", group_name.empty() ? "volumes" : "group"});
+  const auto volume_names = status
+                                ? resolve_volume_names(manager, listed_names, group_name, timeout)
+                                : forward_error(status);
+  if (!volume_names) return forward_error(volume_names);
+  if (volume_names->empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "no volume is given for snapshot '{}'; add --volume", snapshots.name());
   }
-  if (status) status = validate_volume_name(snapshots.name(), "snapshot");
-  for (const std::string& name : std::set(volume_names.begin(), volume_names.end())) {
+  status = validate_volume_name(snapshots.name(), "snapshot");
+  for (const std::string& name : std::set(volume_names->begin(), volume_names->end())) {
     if (status) status = validate_volume_name(name);
     snapshots.add_volume_names(name);
   }
@@ -74,8 +87,11 @@ Result<ApiResponse> change_snapshot_set(Manager& manager, const ApiRequest& requ
 }
 
 Result<ApiResponse> create_snapshots(Manager& manager, const ApiRequest& request) {
-  Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
+  ObjectReader body(request.body);
+  const uint64_t lock_seconds = body.read_count("lock_seconds").value_or(0);
+  Result<SnapshotSet> snapshots = parse_snapshot_set(manager, body, request.timeout);
   if (!snapshots) return forward_error(snapshots);
+  snapshots->set_lock_seconds(lock_seconds);
   snapshots->set_unix_time(std::time(nullptr));
   Change change{.kind = Change::Kind::kCreation};
   *change.command.mutable_create_snapshot() = *snapshots;
@@ -86,9 +102,21 @@ Result<ApiResponse> restore_snapshots(Manager& manager, const ApiRequest& reques
   ObjectReader body(request.body);
   Change change;
   change.command.set_is_forced(body.read_boolean("force").value_or(false));
-  const Result<SnapshotSet> snapshots = parse_snapshot_set(body);
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(manager, body, request.timeout);
   if (!snapshots) return forward_error(snapshots);
   *change.command.mutable_restore_snapshot() = *snapshots;
+  return change_snapshot_set(manager, request, *snapshots, change);
+}
+
+Result<ApiResponse> lock_snapshots(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  Change change;
+  auto& lock = *change.command.mutable_protection()->mutable_lock_snapshots();
+  lock.set_lock_seconds(body.read_count("lock_seconds").value_or(0));
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(manager, body, request.timeout);
+  if (!snapshots) return forward_error(snapshots);
+  lock.set_name(snapshots->name());
+  *lock.mutable_volume_names() = snapshots->volume_names();
   return change_snapshot_set(manager, request, *snapshots, change);
 }
 
@@ -116,9 +144,35 @@ Result<std::optional<PoolLocator>> find_atomic_deletion_pool(Manager& manager,
   return family->pool;
 }
 
-// Deletes nothing unless each snapshot exists or was deleted by an earlier attempt of the request.
+// For snapshots that one command cannot delete.
+Result<ApiResponse> delete_each_snapshot(Manager& manager, const ApiRequest& request,
+                                         const SnapshotSet& snapshots) {
+  std::vector<Change> changes;
+  for (const std::string& volume_name : snapshots.volume_names()) {
+    const std::string name = make_snapshot_name(volume_name, snapshots.name());
+    const auto is_applied = manager.changes.is_change_applied(name, request.id, request.timeout);
+    if (!is_applied) return forward_error(is_applied);
+    if (*is_applied) continue;
+    const Result<LocatedVolume> snapshot = fetch_volume(manager, name, request.timeout);
+    if (!snapshot) return forward_error(snapshot);
+    if (const auto& protection = snapshot->info.protection(); protection.has_lock_end()) {
+      return make_locked_snapshot_error(name, protection.lock_end());
+    }
+    changes.push_back({.kind = Change::Kind::kDeletion, .name = name});
+    changes.back().command.mutable_delete_volume()->set_name(name);
+  }
+  Status status;
+  for (const Change& change : changes) {
+    if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
+  }
+  return make_status_response(status);
+}
+
+// Deletes nothing unless each snapshot exists without a lock, or was deleted by an earlier attempt
+// of the request.
 Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request) {
-  const Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
+  const Result<SnapshotSet> snapshots =
+      parse_snapshot_set(manager, ObjectReader(request.body), request.timeout);
   if (!snapshots) return forward_error(snapshots);
   Change group_change{.kind = Change::Kind::kDeletion,
                       .name = make_snapshot_name(snapshots->volume_names(0), snapshots->name())};
@@ -144,23 +198,7 @@ Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request
       return make_status_response(status);
     }
   }
-
-  std::vector<Change> changes;
-  for (const std::string& volume_name : snapshots->volume_names()) {
-    const std::string name = make_snapshot_name(volume_name, snapshots->name());
-    const auto is_applied = manager.changes.is_change_applied(name, request.id, request.timeout);
-    if (!is_applied) return forward_error(is_applied);
-    if (*is_applied) continue;
-    const Result<LocatedVolume> snapshot = fetch_volume(manager, name, request.timeout);
-    if (!snapshot) return forward_error(snapshot);
-    changes.push_back({.kind = Change::Kind::kDeletion, .name = name});
-    changes.back().command.mutable_delete_volume()->set_name(name);
-  }
-  Status status;
-  for (const Change& change : changes) {
-    if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
-  }
-  return make_status_response(status);
+  return delete_each_snapshot(manager, request, *snapshots);
 }
 
 Result<ApiResponse> list_snapshots(Manager& manager, const ApiRequest& request) {
@@ -188,9 +226,10 @@ Result<ApiResponse> list_snapshots(Manager& manager, const ApiRequest& request) 
 
 std::vector<Route> list_snapshot_routes() {
   return {{"GET", "/v1/snapshots", Role::kReadOnly, list_snapshots, {"volume", "start", "limit"}},
-          {"POST", "/v1/snapshots", Role::kAdministrator, create_snapshots},
+          {"POST", "/v1/snapshots", Role::kBackup, create_snapshots},
+          {"POST", "/v1/snapshots/lock", Role::kBackup, lock_snapshots},
           {"POST", "/v1/snapshots/restore", Role::kAdministrator, restore_snapshots},
-          {"POST", "/v1/snapshots/delete", Role::kAdministrator, delete_snapshots}};
+          {"POST", "/v1/snapshots/delete", Role::kBackup, delete_snapshots}};
 }
 
 }  // namespace pairstore

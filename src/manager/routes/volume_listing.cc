@@ -66,8 +66,7 @@ proto::Query make_listing_query(const ListingOptions& options, size_t pool_count
 // Adds an empty family for each name that a pool or the catalog knows, but no pool has listed.
 Result<Listing> query_listing(Manager& manager, const ListingOptions& options, Duration timeout) {
   const Result<Membership> membership = manager.catalog.read_membership();
-  const auto entries =
-      membership ? manager.store->read_prefix(kVolumePrefix) : forward_error(membership);
+  const auto entries = membership ? manager.catalog.read_entries() : forward_error(membership);
   if (!entries) return forward_error(entries);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const proto::Query query = make_listing_query(options, pools.size());
@@ -90,9 +89,9 @@ Result<Listing> query_listing(Manager& manager, const ListingOptions& options, D
     known_names.insert(contents[index]->moving_names().begin(),
                        contents[index]->moving_names().end());
   }
-  for (const auto& [name, entry] : *entries) {
+  for (const auto& [name, entry] : **entries) {
     if (queried_pools.contains(entry.value)) {
-      known_names.insert(name);
+      if (!listing.families.contains(name)) known_names.insert(name);
     } else if (!options.lists_snapshots) {
       listing.unavailable_volumes.push_back({{"name", name}, {"pool", entry.value}});
     }
@@ -106,6 +105,22 @@ Result<Listing> query_listing(Manager& manager, const ListingOptions& options, D
   return listing;
 }
 
+// Queries the members of a family again, unless one pool has listed them all.
+Status locate_family(Manager& manager, const std::string& name,
+                     std::chrono::steady_clock::time_point deadline,
+                     std::vector<LocatedVolume>& members) {
+  if (is_in_one_pool(members)) return {};
+  while (true) {
+    const Duration remaining_time = deadline - std::chrono::steady_clock::now();
+    if (remaining_time <= Duration::zero()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "cannot locate '{}' in time; see `pairstore move list`", name);
+    }
+    Status status = refresh_family(manager, name, remaining_time, members);
+    if (status || status.error().code != ErrorCode::kMoved) return status;
+  }
+}
+
 Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
                                            const ListingOptions& options,
                                            Json (*describe)(const LocatedVolume&)) {
@@ -114,20 +129,14 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
   if (!listing) return forward_error(listing);
   std::multimap<std::string_view, const LocatedVolume*> selection;
   for (auto& [name, members] : listing->families) {
-    for (bool needs_refresh = !is_in_one_pool(members); needs_refresh;) {
-      const Duration remaining_time = deadline - std::chrono::steady_clock::now();
-      const Status status =
-          remaining_time > Duration::zero()
-              ? refresh_family(manager, name, remaining_time, members)
-              : make_error(ErrorCode::kUnavailable,
-                           "cannot locate '{}' in time; see `pairstore move list`", name);
-      needs_refresh = !status && status.error().code == ErrorCode::kMoved;
-      if (!status && !needs_refresh) listing->errors.push_back(status.error().message);
+    if (const Status status = locate_family(manager, name, deadline, members); !status) {
+      listing->errors.push_back(status.error().message);
     }
     for (const LocatedVolume& member : members) {
       const std::string& member_name = member.info.name();
       if (is_snapshot_name(member_name) == options.lists_snapshots &&
-          member_name >= listing->first_name && listing->precedes_end(member_name)) {
+          member_name >= listing->first_name && listing->precedes_end(member_name) &&
+          (!options.is_selected || options.is_selected(member))) {
         selection.emplace(member_name, &member);
       }
     }
@@ -146,8 +155,12 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
   // Adding a member copies the earlier ones, so the entries are moved in last.
   const char* key = options.lists_snapshots ? "snapshots" : "volumes";
   Json body{{key, nullptr}, {"errors", listing->errors}};
-  if (!listing->unavailable_volumes.is_null()) {
-    body["unavailable_volumes"] = std::move(listing->unavailable_volumes);
+  for (Json& volume : listing->unavailable_volumes) {
+    const std::string name = volume["name"];
+    if (name >= listing->first_name && listing->precedes_end(name) &&
+        (!options.may_be_selected || options.may_be_selected(name, volume["pool"]))) {
+      body["unavailable_volumes"].push_back(std::move(volume));
+    }
   }
   if (listing->end_name) body["next"] = *listing->end_name;
   body[key] = std::move(entries);

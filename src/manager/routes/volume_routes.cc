@@ -1,10 +1,12 @@
-#include "config/topology.h"
+#include <set>
+
+#include "manager/admin/activity_report.h"
+#include "manager/routes/labels.h"
+#include "manager/routes/protection_queries.h"
+#include "manager/routes/volume_description.h"
 #include "manager/routes/volume_listing.h"
 #include "protocol/api/volume_locator.h"
-#include "protocol/persistent_reservation_rules.h"
-#include "protocol/volume_identity.h"
-#include "protocol/volume_rules.h"
-#include "protocol/writer_name.h"
+#include "protocol/protection_rules.h"
 
 namespace pairstore {
 namespace {
@@ -16,70 +18,6 @@ struct Placement {
   uint64_t size_bytes = 0;
   bool is_reserved = false;
 };
-
-Json describe_persistent_reservation(const proto::PersistentReservation& reservation) {
-  Json registrations = Json::array();
-  for (const auto& registration : reservation.registrations()) {
-    const proto::Registrant& registrant = registration.registrant();
-    registrations.push_back(
-        {{"host", registrant.host_name()},
-         {"key", fmt::format("{:#x}", registration.key())},
-         {"initiator", registrant.initiator_id() == kNvmeInitiatorId
-                           ? "nvme"
-                           : fmt::format("{} on port {}", registrant.initiator_port_name(),
-                                         registrant.target_port_id())},
-         {"holder", registration.is_holder()}});
-  }
-  return {{"type", format_reservation_type(reservation.type())},
-          {"generation", reservation.generation()},
-          {"registrations", registrations}};
-}
-
-Json describe_volume(const LocatedVolume& volume) {
-  const proto::VolumeLimits& limits = volume.info.limits();
-  const proto::VolumeAccess& access = volume.info.access();
-  Json hosts = Json::array();
-  for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
-    hosts.push_back({{"name", mapping.host_name()}, {"read_only", mapping.is_read_only()}});
-    if (mapping.allows_duplicate_writes()) hosts.back()["allow_duplicate_writes"] = true;
-    if (mapping.has_lun()) hosts.back()["lun"] = mapping.lun();
-    if (mapping.needs_remap()) hosts.back()["needs_remap"] = true;
-  }
-  Json writers = Json::array();
-  for (const proto::VolumeAccess::Writer& writer : access.writers()) {
-    const std::string name = format_holder_name(get_stored_identity(writer, writer.name()));
-    if (writers.empty() || writers.back() != name) writers.push_back(name);
-  }
-  Json fences = Json::array();
-  for (const proto::VolumeAccess::Fence& fence : access.fences()) {
-    if (!fence.is_lifted()) fences.push_back(fence.host_name());
-  }
-  return {
-      {"name", volume.info.name()},
-      {"uuid", format_volume_uuid(volume.info.identity())},
-      {"size_bytes", volume.info.size_bytes()},
-      {"used_bytes", volume.info.used_bytes()},
-      {"reserved", limits.is_reserved()},
-      {"pool", volume.pool.get_pool().name},
-      {"home_owner", get_home_owner(volume.pool)},
-      {"hosts", hosts},
-      {"shared", access.is_shared()},
-      {"writer", access.writer_host_name()},
-      {"writers", writers},
-      {"fences", fences},
-      {"persistent_reservation", describe_persistent_reservation(access.persistent_reservation())},
-      {"limits",
-       {{"iops", limits.requests_per_second()},
-        {"bytes_per_second", limits.bytes_per_second()},
-        {"weight", get_volume_weight(limits)}}}};
-}
-
-Result<ApiResponse> respond_with_volume(Manager& manager, const std::string& name,
-                                        Duration timeout) {
-  const Result<LocatedVolume> volume = fetch_volume(manager, name, timeout);
-  if (!volume) return forward_error(volume);
-  return make_json_response(describe_volume(*volume));
-}
 
 Result<ApiResponse> change_volume(Manager& manager, const ApiRequest& request,
                                   const Change& change) {
@@ -209,11 +147,20 @@ Result<ApiResponse> delete_volume(Manager& manager, const ApiRequest& request) {
   change.command.mutable_delete_volume()->set_name(change.name);
   ObjectReader body(request.body);
   change.command.set_is_forced(body.read_boolean("force").value_or(false));
+  const bool is_retained = !body.read_boolean("purge").value_or(false);
+  change.command.mutable_delete_volume()->set_is_retained(is_retained);
+  change.expected_uuid = absl::AsciiStrToLower(body.read_string("uuid"));
   Status status = body.check_keys();
-  if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
+  if (status && (!is_retained || change.command.is_forced())) {
+    status = check_role(request, Role::kAdministrator);
+  }
+  if (!status) return forward_error(status);
+  std::optional<PoolLocator> target;
+  change.on_target = [&target](const PoolLocator& pool) { target = pool; };
+  status = manager.changes.execute_change(change, request.id, request.timeout);
   if (!status) return forward_error(status);
 
-  // The volume is deleted, so a failure to list its snapshots is not reported.
+  // The volume is deleted, so a failure to list it or its snapshots is not reported.
   Json snapshot_names = Json::array();
   const auto entry = manager.store->read_key(kVolumePrefix + change.name).value_or(StoredValue());
   if (const auto pool = manager.catalog.find_member_pool(entry.value)) {
@@ -224,11 +171,83 @@ Result<ApiResponse> delete_volume(Manager& manager, const ApiRequest& request) {
       if (is_snapshot_name(info.name())) snapshot_names.push_back(info.name());
     }
   }
-  return make_json_response({{"remaining_snapshots", snapshot_names}});
+  Json response{{"remaining_snapshots", snapshot_names}};
+  if (target && is_retained) {
+    const auto deleted = manager.pools.query_pool(
+        *target, std::string(kDeletedVolumeSelector) + change.name, request.timeout);
+    if (deleted && !deleted->volumes().empty()) {
+      response["retained_until"] =
+          format_deadline(deleted->volumes().rbegin()->protection().deletion().expiry());
+    }
+  }
+  return make_json_response(response);
 }
 
 Result<ApiResponse> list_volumes(Manager& manager, const ApiRequest& request) {
-  return list_pool_contents(manager, request.timeout, {}, describe_volume);
+  const Result<ListingFilter> filter = ListingFilter::parse(request);
+  if (!filter) return forward_error(filter);
+  const std::string host_name = get_text_parameter(request, "host");
+  const std::string scope = get_text_parameter(request, "pool");
+  const auto pools = select_pools(manager.cluster_file.load_config(), scope);
+  if (!pools) return forward_error(pools);
+  std::set<std::string> pool_names;
+  for (const PoolLocator& pool : *pools) pool_names.insert(pool.get_pool().name);
+  ListingOptions options{.first_name = filter->first_name, .max_count = filter->max_count};
+  options.may_be_selected = [&](const std::string& name, const std::string& pool_name) {
+    return filter->matches_name(name) && (scope.empty() || pool_names.contains(pool_name));
+  };
+  options.is_selected = [&](const LocatedVolume& volume) {
+    return options.may_be_selected(volume.info.name(), volume.pool.get_pool().name) &&
+           filter->matches_labels(volume.info.protection().labels()) &&
+           (host_name.empty() || std::ranges::count(volume.info.access().mappings(), host_name,
+                                                    &proto::VolumeAccess::Mapping::host_name) != 0);
+  };
+  return list_pool_contents(manager, request.timeout, options, describe_volume);
+}
+
+Result<ApiResponse> label_volume(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const Json members = body.read_object("labels");
+  Change change{.name = request.parameters.at("name")};
+  Status status = body.check_keys({"labels"});
+  if (status) status = validate_volume_name(change.name);
+  const Result<LabelList> labels = status ? parse_label_changes(members) : forward_error(status);
+  if (!labels) return forward_error(labels);
+  auto& annotation = *change.command.mutable_protection()->mutable_annotate_volume();
+  annotation.set_name(change.name);
+  *annotation.mutable_labels() = *labels;
+  return change_volume(manager, request, change);
+}
+
+// To the catalog, it is the creation of the new name. The old name's entry is then outdated, which
+// a lookup notices, and a reconciler corrects.
+Result<ApiResponse> rename_volume(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const std::string& name = request.parameters.at("name");
+  Change change{.kind = Change::Kind::kCreation, .name = body.read_string("name")};
+  Status status = body.check_keys({"name"});
+  if (status) status = validate_volume_name(name);
+  if (status) status = validate_volume_name(change.name);
+  const Result<bool> is_applied =
+      status ? is_request_applied(manager, request) : forward_error(status);
+  if (!is_applied) return forward_error(is_applied);
+  if (*is_applied) return respond_with_volume(manager, change.name, request.timeout);
+  const Result<LocatedVolume> volume = fetch_volume(manager, name, request.timeout);
+  if (!volume) return forward_error(volume);
+  auto& renaming = *change.command.mutable_protection()->mutable_rename_volume();
+  renaming.set_name(name);
+  renaming.set_uuid(volume->info.identity().uuid());
+  renaming.set_new_name(change.name);
+  renaming.set_renames_locked_snapshots(request.token_id.empty());
+  change.choose_pool = [&](const Membership&, const std::optional<LocatedFamily>& snapshots) {
+    Result<PoolLocator> pool = volume->pool;
+    if (snapshots) {
+      pool = make_error(ErrorCode::kAlreadyExists, "snapshot '{}' has that name; choose another",
+                        snapshots->contents.volumes(0).name());
+    }
+    return pool;
+  };
+  return change_volume(manager, request, change);
 }
 
 Result<ApiResponse> show_volume(Manager& manager, const ApiRequest& request) {
@@ -270,16 +289,19 @@ std::vector<Route> list_volume_routes() {
            .path = "/v1/volumes",
            .required_role = Role::kReadOnly,
            .handle = list_volumes,
+           .query_parameters = {"match", "label", "pool", "host", "start", "limit"},
            .is_for_recovery = true},
-          {"POST", "/v1/volumes", Role::kAdministrator, create_volume},
+          {"POST", "/v1/volumes", Role::kOperator, create_volume},
           {"GET", "/v1/volumes/{name}", Role::kReadOnly, show_volume},
-          {"DELETE", "/v1/volumes/{name}", Role::kAdministrator, delete_volume},
+          {"DELETE", "/v1/volumes/{name}", Role::kOperator, delete_volume},
           {"GET", "/v1/volumes/{name}/location", Role::kHost, locate_volume},
           {"GET", "/v1/locations", Role::kHost, list_locations},
-          {"PUT", "/v1/volumes/{name}/size", Role::kAdministrator, resize_volume},
-          {"PATCH", "/v1/volumes/{name}/limits", Role::kAdministrator, set_volume_limits},
-          {"PUT", "/v1/volumes/{name}/reserved", Role::kAdministrator, set_volume_reserved},
-          {"POST", "/v1/volumes/{name}/clones", Role::kAdministrator, clone_volume}};
+          {"PATCH", "/v1/volumes/{name}/labels", Role::kOperator, label_volume},
+          {"POST", "/v1/volumes/{name}/rename", Role::kOperator, rename_volume},
+          {"PUT", "/v1/volumes/{name}/size", Role::kOperator, resize_volume},
+          {"PATCH", "/v1/volumes/{name}/limits", Role::kOperator, set_volume_limits},
+          {"PUT", "/v1/volumes/{name}/reserved", Role::kOperator, set_volume_reserved},
+          {"POST", "/v1/volumes/{name}/clones", Role::kOperator, clone_volume}};
 }
 
 }  // namespace pairstore

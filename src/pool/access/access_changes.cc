@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "pool/protection/protection_queries.h"
 #include "protocol/host_rules.h"
 #include "protocol/writer_name.h"
 
@@ -132,6 +133,9 @@ std::string describe_access_change(const PoolState& state, const proto::Command&
     return describe_detach(state, client_id);
   }
   if (command.has_move()) return describe_move_command(state, command.move());
+  if (command.has_protection()) {
+    return describe_protection_command(state.get_catalog(), command.protection());
+  }
   if (command.create_volume().is_shared()) return "share " + command.create_volume().name();
   const VolumeCatalog& catalog = state.get_catalog();
   if (command.has_delete_volume()) {

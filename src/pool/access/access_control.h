@@ -19,6 +19,7 @@ struct MappingOptions {
   bool allows_duplicate_writes = false;
   bool needs_remap = false;
   std::optional<uint16_t> lun;
+  uint32_t generation = 0;
 
   [[nodiscard]] bool excludes_sharing() const { return !is_read_only && !allows_duplicate_writes; }
 };
@@ -45,12 +46,13 @@ class AccessControl {
 
   // Requires that the catalog has been loaded.
   Status load(const proto::PoolMetadata& metadata);
-  // The attributes are everything but the state of each volume, which list_pages() encodes.
+  // The attributes are everything but the hosts and the state of each volume, which have pages.
   void save_attributes(proto::AccessState& state) const;
   // See VolumePages.
   bool encode_pages(size_t max_page_count);
   // Must precede the catalog's list_pages(), because only volumes with a name are saved.
   SharedPageList list_pages();
+  SharedPageList list_host_pages() { return hosts_.list_pages(); }
 
   [[nodiscard]] const HostTable& get_hosts() const { return hosts_; }
   [[nodiscard]] const WriterClaims& get_claims() const { return claims_; }
@@ -74,6 +76,9 @@ class AccessControl {
   [[nodiscard]] const WriterIdentity& get_writer_identity(ClientId client_id) const {
     return get_session_identity(writer_sessions_.get_session(client_id));
   }
+  // See proto::VolumeInfo.writer_change_count.
+  [[nodiscard]] uint64_t get_writer_change_count(VolumeId volume_id,
+                                                 CredentialId credential_id) const;
   // What a registered host may know of describe_volume().
   [[nodiscard]] proto::VolumeAccess describe_own_writers(VolumeId volume_id,
                                                          CredentialId credential_id) const;
@@ -91,6 +96,8 @@ class AccessControl {
       CredentialId credential_id, const std::string& selector) const;
 
   [[nodiscard]] Status check_credential(CredentialId credential_id) const;
+  // Fails unless the credential is that of another cluster.
+  [[nodiscard]] Result<std::string> find_remote_name(CredentialId credential_id) const;
   // Succeeds for an ID that is not in the catalog, which has the error for it.
   [[nodiscard]] Status check_mapping(CredentialId credential_id, VolumeId volume_id,
                                      bool is_write) const;
@@ -180,6 +187,10 @@ class AccessControl {
   // Fails if the host could not use the mapping while the volume is shared.
   [[nodiscard]] Status check_sharing(const Volume& volume, const proto::HostRecord& host,
                                      const MappingOptions& options) const;
+  // Fails if writer is a gateway that could not write the volume while it is shared. is_allowed is
+  // its GatewayStart.allows_duplicate_writes.
+  [[nodiscard]] Status check_gateway_sharing(const Volume& volume, const WriterIdentity& writer,
+                                             bool is_allowed) const;
   // True if the stock host has a read-write mapping, and can have writes to resend when it
   // reconnects, which it does by itself and as a new client.
   [[nodiscard]] bool may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const;
@@ -215,7 +226,7 @@ class AccessControl {
   HostTable hosts_;
   VolumePages pages_;
   ViewVersions view_versions_;
-  WriterClaims claims_{catalog_, sessions_, [this] { return list_open_sessions(); },
+  WriterClaims claims_{catalog_, sessions_, [this] { return list_open_sessions(); }, may_reconnect_,
                        [this](VolumeId volume_id) { pages_.invalidate_volume(volume_id); }};
   WriterSessions writer_sessions_;
   PersistentReservationTable persistent_reservations_;

@@ -3,9 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <span>
 
 #include "base/error.h"
+#include "pool/state/volume_pages.h"
 #include "protocol/access.pb.h"
+#include "protocol/host.pb.h"
 #include "protocol/principal.h"
 
 namespace pairstore {
@@ -14,6 +17,7 @@ namespace pairstore {
 // older record cannot register it again.
 class HostTable {
  public:
+  void clear();
   // Does nothing if the table has the same or a newer version.
   Status put_host(const proto::HostRecord& host);
 
@@ -24,12 +28,36 @@ class HostTable {
   [[nodiscard]] const std::map<std::string, proto::HostRecord>& get_records() const {
     return records_;
   }
+  // Those of them that have credential aliases.
+  [[nodiscard]] const std::map<std::string, const proto::HostRecord*>& get_aliased_records() const {
+    return aliased_records_;
+  }
+  // Returns the records of one bucket, in no particular order. See host_buckets.h.
+  [[nodiscard]] std::span<const std::reference_wrapper<const proto::HostRecord>> get_bucket(
+      uint32_t index) const;
+  // Returns the records that a query with kHostRecordSelector needs, and sets
+  // result.equal_host_buckets.
+  [[nodiscard]] std::vector<std::reference_wrapper<const proto::HostRecord>> select_records(
+      const proto::Query& query, proto::QueryResult& result) const;
   // Changes whenever a record does.
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
+  // Encodes the records for a checkpoint. See VolumePages.
+  SharedPageList list_pages();
 
  private:
+  struct Bucket {
+    std::vector<std::reference_wrapper<const proto::HostRecord>> records;
+    uint64_t digest = 0;
+  };
+
   std::map<std::string, proto::HostRecord> records_;
   absl::flat_hash_map<CredentialId, const proto::HostRecord*> records_by_credential_;
+  std::map<uint32_t, Bucket> buckets_;  // By index. See host_buckets.h.
+  std::map<std::string, const proto::HostRecord*> aliased_records_;
+  // In the order of their creation. The pages take the indexes for IDs.
+  std::vector<const proto::HostRecord*> records_by_index_;
+  absl::flat_hash_map<std::string, uint32_t> indexes_by_name_;
+  VolumePages pages_;
   uint64_t change_count_ = 0;
 };
 

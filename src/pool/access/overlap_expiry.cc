@@ -70,7 +70,7 @@ void OverlapExpiry::restore_remaining_times() {
 
 void OverlapExpiry::save_remaining_times() {
   const TimePoint now = pool_.clock.get_time();
-  if (now < next_save_time_ || !pool_.writer.has_feature_level(kFourthFeatureLevel)) return;
+  if (now < next_save_time_ || !pool_.writer.has_feature(Feature::kOverlapTimes)) return;
   std::string entries;
   Duration interval = kMaxSaveInterval;
   for (const auto& [name, deadline] : deadlines_) {
@@ -106,7 +106,8 @@ void OverlapExpiry::update_deadlines() {
   if (std::exchange(host_change_count_, change_count) == change_count) return;
   next_save_time_ = TimePoint::min();
   const std::map<std::string, Deadline> previous_deadlines = std::exchange(deadlines_, {});
-  for (const auto& [name, host] : pool_.hosts.get_records()) {
+  for (const auto& [name, record] : pool_.hosts.get_aliased_records()) {
+    const proto::HostRecord& host = *record;
     const std::optional<Duration> duration = find_overlap_duration(host);
     if (!duration) continue;
     const auto previous = previous_deadlines.find(name);
@@ -123,11 +124,19 @@ void OverlapExpiry::update_deadlines() {
   if (!deadlines_.empty() && !timer_->is_pending()) timer_->start(kOverlapCheckInterval);
 }
 
+bool OverlapExpiry::has_expired(const proto::HostRecord& host, const Deadline& deadline) const {
+  const TimePoint now = pool_.clock.get_time();
+  const Duration agreed_time =
+      std::min(pool_.clock.get_unix_time(), pool_.shelf_unix_time + (now - start_time_));
+  return now >= deadline.time || (agreed_time - kGracePeriod) / std::chrono::seconds(1) >=
+                                     host.aliases().end_unix_seconds();
+}
+
 void OverlapExpiry::end_expired_overlaps() {
   update_deadlines();
   std::vector<proto::JournalCommand> commands;
   for (const auto& [name, deadline] : deadlines_) {
-    if (pool_.clock.get_time() < deadline.time) continue;
+    if (!has_expired(pool_.hosts.get_records().at(name), deadline)) continue;
     proto::HostRecord& host =
         *commands.emplace_back().mutable_host_command()->mutable_access()->mutable_put_host();
     host = pool_.hosts.get_records().at(name);

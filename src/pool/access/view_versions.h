@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 #include <string>
 
 #include "base/types.h"
+#include "protocol/host_buckets.h"
 
 namespace pairstore {
 
@@ -14,6 +16,10 @@ class ViewVersions {
  public:
   // Increases with each invalidation.
   [[nodiscard]] uint64_t get_version() const { return version_; }
+  // True if a host of that bucket, or one of its volumes, may have changed. See host_buckets.h.
+  [[nodiscard]] bool has_bucket_changed(uint32_t bucket_index, uint64_t version) const {
+    return std::max(base_version_, bucket_versions_.at(bucket_index)) > version;
+  }
   [[nodiscard]] bool have_volumes_changed(const std::string& host_name, uint64_t version) const {
     return get_last_change(host_name).version > version;
   }
@@ -24,17 +30,20 @@ class ViewVersions {
     return change.other_volumes_version <= version ? std::optional(change.volume_id) : std::nullopt;
   }
 
-  void invalidate_host_records() { ++version_; }
+  void invalidate_host_record(const std::string& host_name) {
+    bucket_versions_.at(get_host_bucket(host_name)) = ++version_;
+  }
   void invalidate_volume(const std::string& host_name, VolumeId volume_id) {
     const Change last = get_last_change(host_name);
-    last_changes_[host_name] = {.version = ++version_,
+    invalidate_host_record(host_name);
+    last_changes_[host_name] = {.version = version_,
                                 .other_volumes_version = last.volume_id == volume_id
                                                              ? last.other_volumes_version
                                                              : last.version,
                                 .volume_id = volume_id};
   }
   void invalidate_volumes(const std::string& host_name) {
-    ++version_;
+    invalidate_host_record(host_name);
     last_changes_[host_name] = {.version = version_, .other_volumes_version = version_};
   }
   void invalidate_all() {
@@ -57,6 +66,7 @@ class ViewVersions {
 
   uint64_t version_ = 0;
   uint64_t base_version_ = 0;
+  std::array<uint64_t, kHostBucketCount> bucket_versions_{};
   absl::flat_hash_map<std::string, Change> last_changes_;  // By host name.
 };
 

@@ -78,7 +78,8 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
         writer.peer_address(),
         {writer.expired_client_ids().begin(), writer.expired_client_ids().end()},
         {writer.absent_instance_digests().begin(), writer.absent_instance_digests().end()},
-        {writer.superseded_client_ids().begin(), writer.superseded_client_ids().end()}};
+        {writer.superseded_client_ids().begin(), writer.superseded_client_ids().end()},
+        writer.allows_duplicate_writes()};
   }
   if (is_held && writers.empty()) {
     writers[{.host_name = access.writer_host_name()}].client_ids.insert(
@@ -103,6 +104,7 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
                                             writer.expired_client_ids.end());
     entry.mutable_absent_instance_digests()->Add(writer.absent_instance_digests.begin(),
                                                  writer.absent_instance_digests.end());
+    entry.set_allows_duplicate_writes(writer.allows_duplicate_writes);
     if (!includes_client_ids) continue;
     entry.mutable_superseded_client_ids()->Add(writer.superseded_client_ids.begin(),
                                                writer.superseded_client_ids.end());
@@ -137,23 +139,16 @@ WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_t
                                       const WriterSession& writer) {
   const auto& [identity, state] = holder;
   if (identity.host_name != writer.identity.host_name) return WriterMatch::kOtherMachine;
+  if (rules < ClaimRules::kTypedWriters) return match_untyped_holder(holder, writer);
   if (rules >= ClaimRules::kStrictFences) {
     if (has_wildcard_address_match(identity, writer.identity)) return WriterMatch::kSameBoot;
     if (replaces_partner_path(identity, writer.identity)) return WriterMatch::kOtherBoot;
   }
   const bool is_reservation = identity.is_anonymous() && state.client_ids.empty();
   const bool is_address_unknown = state.peer_address.empty() || writer.peer_address.empty();
-  if (rules >= ClaimRules::kTypedWriters) {
-    return is_reservation && is_address_unknown
-               ? WriterMatch::kSameBoot
-               : compare_writers(identity, state.peer_address, writer.identity,
-                                 writer.peer_address);
-  }
-  const bool is_same =
-      identity.is_anonymous() || writer.identity.is_anonymous()
-          ? is_reservation || is_address_unknown || state.peer_address == writer.peer_address
-          : identity.has_same_machine(writer.identity);
-  return is_same ? WriterMatch::kSameBoot : WriterMatch::kOtherMachine;
+  return is_reservation && is_address_unknown
+             ? WriterMatch::kSameBoot
+             : compare_writers(identity, state.peer_address, writer.identity, writer.peer_address);
 }
 
 bool VolumeClaim::is_inherited_by(ClaimRules rules, const WriterMap::value_type& holder,
@@ -179,6 +174,7 @@ WriterIdentity VolumeClaim::refine_identity(ClaimRules rules, const WriterSessio
         identity.partner_logout_id = earlier.partner_logout_id;
       }
       identity.merge_earlier_partner_boot_ids(earlier.list_partner_boot_ids());
+      if (rules >= ClaimRules::kSingleWriters) identity.keep_partner_path(earlier);
     }
     if (earlier.host_identifier_digest != writer.identity.host_identifier_digest) {
       identity.host_identifier_digest = 0;
@@ -275,7 +271,8 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
                     format_holder_name(writer.identity), volume.name());
 }
 
-Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity& initiator) const {
+Status VolumeClaim::check_other_paths(ClaimRules rules, const Volume& volume,
+                                      const WriterIdentity& initiator) const {
   if (last_writer == initiator || writers.contains(initiator)) return {};
   const auto continues_writer = [&initiator](const auto& writer) {
     return writer.first.has_same_machine(initiator) &&
@@ -285,12 +282,19 @@ Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity
   const auto excludes_initiator = [&initiator](const auto& boot_ids) {
     return !boot_ids.empty() && !absl::c_linear_search(boot_ids, initiator.boot_id);
   };
+  const auto has_one_network = [](const auto& writer) {
+    return writer.first.controller_mask == kBothControllersMask;
+  };
   for (const auto& [scope, fence] : fences) {
     if (fence.is_lifted()) continue;
     // A fence from below feature level 4 has no partner path, and must not refuse the holder's.
-    const bool differs_from_holders = holder_boot_ids.empty()
-                                          ? excludes_initiator(fence.holder_boot_ids())
-                                          : excludes_initiator(holder_boot_ids);
+    // From level 5 it refuses that too, until the pool has recorded it.
+    const bool has_no_holder_path = holder_boot_ids.empty() && fence.holder_boot_ids().empty() &&
+                                    scope.boot_id != 0 && rules >= ClaimRules::kSingleWriters &&
+                                    absl::c_none_of(writers, has_one_network);
+    const bool differs_from_holders =
+        holder_boot_ids.empty() ? has_no_holder_path || excludes_initiator(fence.holder_boot_ids())
+                                : excludes_initiator(holder_boot_ids);
     const bool covers_initiator =
         fence.covers_partner_path() || (scope.partner_boot_id == 0 && differs_from_holders);
     const bool may_be_fenced_boot =
@@ -343,7 +347,9 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
   }
   const bool is_change = is_change_of_writer(last_writer, identity);
   // The clients of a writer that has stayed attached since the volume was shared are current.
-  if (is_change && node.empty() && !is_held) ++writer_change_count;
+  const bool is_other_socket = rules >= ClaimRules::kSingleWriters && !identity.is_anonymous() &&
+                               last_socket_digest != derive_writer_id(identity.socket_path);
+  if ((is_change || is_other_socket) && node.empty() && !is_held) ++writer_change_count;
   if (is_change || (rules >= ClaimRules::kTypedWriters && !identity.is_anonymous())) {
     last_writer = identity.get_boot_scope();
   }
@@ -351,10 +357,13 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
   return writer;
 }
 
-void VolumeClaim::add_former_path(const WriterIdentity& holder, WriterIdentity& successor) {
+void VolumeClaim::add_former_path(ClaimRules rules, const WriterIdentity& holder,
+                                  WriterIdentity& successor) {
   if (!holder.is_stock() || !successor.is_stock()) return;
   if (holder.controller_mask != 0 && !has_wildcard_address_match(holder, successor)) {
     successor.merge_earlier_partner_boot_ids({holder.boot_id});
+    if (rules >= ClaimRules::kSingleWriters)
+      successor.keep_partner_path(holder.get_partner_path(successor.boot_id));
   }
   const auto append_path = [this](const WriterIdentity& path) {
     if (former_paths.size() >= kMaxFormerPathCount) former_paths.erase(former_paths.begin());
@@ -450,22 +459,6 @@ void VolumeClaim::merge_lifted_fences(ClaimRules rules, const std::string& host_
   merged.set_exempt_client_id(writer.first_client_id);
   merged.set_is_lifted(true);
   fences[host] = merged;
-}
-
-void VolumeClaim::merge_boot_fences(const WriterIdentity& machine) {
-  std::multimap<ClientId, WriterIdentity> boots;  // By last_client_id.
-  for (const auto& [scope, fence] : fences) {
-    if (scope.boot_id != 0 && !fence.is_lifted() && scope.has_same_machine(machine)) {
-      boots.emplace(fence.last_client_id(), scope);
-    }
-  }
-  for (; boots.size() > kMaxBootFenceCount; boots.erase(boots.begin())) {
-    const auto& [last_client_id, scope] = *boots.begin();
-    const auto [entry, is_new] = fences.try_emplace(scope.get_machine_scope());
-    if (is_new) entry->second.set_is_lifted(true);
-    entry->second.set_last_client_id(std::max(entry->second.last_client_id(), last_client_id));
-    fences.erase(scope);
-  }
 }
 
 }  // namespace pairstore

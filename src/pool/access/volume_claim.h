@@ -35,10 +35,11 @@ inline constexpr size_t kMaxAbsentInstanceCount = 32;
 
 // The rules by which commands are decided. A replay applies those under which a record was written.
 enum class ClaimRules : uint8_t {
-  kFirstRelease,  // A credential is one writer, and an attach lifts a fence.
-  kNamedWriters,  // Only the administrator has machines, and an unknown address matches any.
-  kTypedWriters,  // Feature level 3.
-  kStrictFences,  // Feature level 4.
+  kFirstRelease,   // A credential is one writer, and an attach lifts a fence.
+  kNamedWriters,   // Only the administrator has machines, and an unknown address matches any.
+  kTypedWriters,   // Feature level 3.
+  kStrictFences,   // Feature level 4.
+  kSingleWriters,  // Feature level 5.
 };
 
 // A session that writes.
@@ -73,6 +74,7 @@ struct VolumeClaim {
     ClientIdSet expired_client_ids;                     // See proto::VolumeAccess.
     absl::btree_set<uint64_t> absent_instance_digests;  // See proto::VolumeAccess.
     ClientIdSet superseded_client_ids;                  // See proto::VolumeAccess.
+    bool allows_duplicate_writes = false;               // See proto::VolumeAccess.
   };
   using WriterMap = std::map<WriterIdentity, Writer>;
 
@@ -115,7 +117,7 @@ struct VolumeClaim {
                                     bool lifts_fence) const;
   // Refuses an initiator that may be a fenced boot on its path to the other controller, or after a
   // change of its host's allows_multiple_addresses.
-  [[nodiscard]] Status check_other_paths(const Volume& volume,
+  [[nodiscard]] Status check_other_paths(ClaimRules rules, const Volume& volume,
                                          const WriterIdentity& initiator) const;
   // Must precede the removal of the writers' partner paths from access, on which
   // check_other_paths() depends for a fence from below feature level 4.
@@ -129,7 +131,7 @@ struct VolumeClaim {
 
   Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);
   // Records that successor inherits the claim of holder, if both are initiators.
-  void add_former_path(const WriterIdentity& holder, WriterIdentity& successor);
+  void add_former_path(ClaimRules rules, const WriterIdentity& holder, WriterIdentity& successor);
   // Removes the initiator's partner path from the fences of the boots that had the same one, if
   // that path has logged out in order since. The machine has then kept one of its two addresses.
   void exempt_partner_path(const WriterIdentity& initiator);
@@ -145,6 +147,11 @@ struct VolumeClaim {
   void merge_lifted_fences(ClaimRules rules, const std::string& host_name,
                            const WriterSession& writer,
                            std::span<const WriterSession> open_sessions);
+
+  // These are in earlier_rules.cc.
+  // match_holder() below feature level 3, for a holder of the writer's host.
+  static WriterMatch match_untyped_holder(const WriterMap::value_type& holder,
+                                          const WriterSession& writer);
   // Enforces kMaxBootFenceCount.
   void merge_boot_fences(const WriterIdentity& machine);
 };

@@ -10,6 +10,7 @@
 namespace pairstore {
 
 ClaimRules WriterClaims::get_rules() const {
+  if (has_single_writers_) return ClaimRules::kSingleWriters;
   if (has_typed_writers_) {
     return has_strict_fences_ ? ClaimRules::kStrictFences : ClaimRules::kTypedWriters;
   }
@@ -38,26 +39,6 @@ void WriterClaims::remove_volume(VolumeId volume_id) {
 void WriterClaims::remove_all_volumes() {
   claims_.clear();
   volumes_by_client_.clear();
-}
-
-void WriterClaims::identify_writers(absl::FunctionRef<WriterIdentity(ClientId)> get_identity) {
-  const WriterIdentity administrator{.host_name = std::string(kAdministratorHostName)};
-  for (auto& [volume_id, claim] : claims_) {
-    on_change_(volume_id);
-    claim.lift_fences(administrator);
-    for (const WriterIdentity& identity : list_writers(volume_id)) {
-      // The administrator's writers were identified in the first lifetime.
-      if (identity.is_administrator() == has_typed_writers_ || !identity.is_anonymous() ||
-          claim.writers[identity].client_ids.empty()) {
-        continue;
-      }
-      const auto node = claim.writers.extract(identity);
-      for (const ClientId client_id : node.mapped().client_ids) {
-        claim.writers[get_identity(client_id)].client_ids.insert(client_id);
-      }
-      if (!has_typed_writers_) claim.last_writer = claim.writers.rbegin()->first.get_boot_scope();
-    }
-  }
 }
 
 std::vector<VolumeId> WriterClaims::list_volume_ids() const {
@@ -115,7 +96,7 @@ Status WriterClaims::check_fences(const Volume& volume, const VolumeClaim& claim
                                   const WriterSession& writer, bool lifts_fence) const {
   Status status = claim.check_fences(volume, writer, lifts_fence);
   if (!status || !has_strict_fences_ || !writer.identity.is_stock()) return status;
-  return claim.check_other_paths(volume, writer.identity);
+  return claim.check_other_paths(get_rules(), volume, writer.identity);
 }
 
 Status WriterClaims::check_write(const Volume& volume, const WriterSession& writer) const {
@@ -124,7 +105,10 @@ Status WriterClaims::check_write(const Volume& volume, const WriterSession& writ
   if (!status || volumes_by_client_.contains({writer.client_id, volume.id()})) return status;
   // Only a move writes a hidden volume, and any manager may continue that move.
   if (volume.name().empty() && writer.identity.is_administrator()) return {};
+  // Every session of a replication's source writes the same data to a staging volume.
+  if (volume.protection().has_staging()) return {};
   status = claim.check_holder(get_rules(), volume, writer);
+  if (status) status = check_rivals(volume, writer);
   return status ? claim.check_writer_count(volume, writer.identity) : status;
 }
 
@@ -141,9 +125,14 @@ std::vector<WriterIdentity> WriterClaims::list_other_boots(const Volume& volume,
   const VolumeClaim& claim = get_claim(volume.id());
   std::vector<WriterIdentity> boots;
   if (!check_fences(volume, claim, writer, /*lifts_fence=*/false) ||
-      (has_strict_fences_ && !claim.check_writer_count(volume, writer.identity)) ||
-      (!claim.is_shared && claim.find_other_holder(get_rules(), writer) == nullptr)) {
+      (has_strict_fences_ && !claim.check_writer_count(volume, writer.identity))) {
     return boots;
+  }
+  if (!claim.is_shared && claim.find_other_holder(get_rules(), writer) == nullptr) {
+    if (claim.writers.contains(writer.identity)) return boots;
+    // A stopped gateway is usually restarted, and only another gateway replaces it.
+    const std::vector<WriterIdentity> rivals = list_rivals(volume.id(), writer);
+    return std::ranges::any_of(rivals, &WriterIdentity::is_gateway) ? boots : rivals;
   }
   for (const auto& holder : claim.writers) {
     const WriterMatch match = VolumeClaim::match_holder(get_rules(), holder, writer);
@@ -165,11 +154,12 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   std::erase(claim.former_paths, identity);
   const bool was_held = claim.is_held;
   if (has_strict_fences_ && claim.is_shared) claim.count_shared_writer(identity);
+  if (!claim.is_shared) remove_departed_rivals(volume_id, writer);
   ClientIdSet inherited_client_ids;
   std::erase_if(claim.writers, [&](const auto& holder) {
     if (!VolumeClaim::is_inherited_by(rules, holder, writer)) return false;
     merge_expired_clients(holder.second.expired_client_ids, inherited_client_ids, claim);
-    if (has_strict_fences_) claim.add_former_path(holder.first, identity);
+    if (has_strict_fences_) claim.add_former_path(rules, holder.first, identity);
     return true;
   });
   if (claim.writers.empty()) claim.is_held = false;
@@ -179,6 +169,8 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
       if (holder.first != writer.identity &&
           VolumeClaim::match_holder(rules, holder, writer) != WriterMatch::kSameBoot) {
         fence_holder(volume_id, holder.first, &writer, /*includes_machine=*/false);
+      } else if (is_rival(holder, writer)) {
+        fence_rival(volume_id, holder.first, writer);
       }
     }
   }
@@ -247,15 +239,9 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
                                claim.writers.begin()->first.host_name == writer.identity.host_name;
     return may_be_holder ? Status() : status;
   }
+  if (status = check_rivals(volume, writer, command.has_gateway_start()); !status) return status;
   claim.lift_fences(writer.identity);
-  if (claim.has_excess_fences(rules)) {
-    const auto open_sessions =
-        has_typed_writers_ ? list_open_sessions_() : std::vector<WriterSession>();
-    claim.merge_lifted_fences(rules, std::string(kAdministratorHostName), writer, open_sessions);
-    if (has_typed_writers_) {
-      claim.merge_lifted_fences(rules, writer.identity.host_name, writer, open_sessions);
-    }
-  }
+  if (claim.has_excess_fences(rules)) merge_lifted_fences(claim, writer);
   // Clients repeat their attach by themselves, as after a move or an expiry. Among the writers that
   // remain from the time when the volume was shared, only a write decides.
   const auto own = claim.writers.find(writer.identity);
@@ -265,7 +251,20 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
   } else {
     add_writer(volume.id(), writer);
   }
+  if (command.has_gateway_start()) {
+    record_gateway_start(volume.id(), writer, command.gateway_start());
+  }
   return {};
+}
+
+void WriterClaims::merge_lifted_fences(VolumeClaim& claim, const WriterSession& writer) const {
+  const auto open_sessions =
+      has_typed_writers_ ? list_open_sessions_() : std::vector<WriterSession>();
+  claim.merge_lifted_fences(get_rules(), std::string(kAdministratorHostName), writer,
+                            open_sessions);
+  if (has_typed_writers_) {
+    claim.merge_lifted_fences(get_rules(), writer.identity.host_name, writer, open_sessions);
+  }
 }
 
 void WriterClaims::replace_boot(const Volume& volume, const WriterSession& writer) {
@@ -277,8 +276,13 @@ void WriterClaims::replace_boot(const Volume& volume, const WriterSession& write
     return;
   }
   record_probe("access.boot_replaced");
+  const std::vector<WriterIdentity> rivals = list_rivals(volume.id(), writer);
   for (const WriterIdentity& holder : holders) {
-    fence_holder(volume.id(), holder, &writer, /*includes_machine=*/true);
+    if (absl::c_linear_search(rivals, holder)) {
+      fence_rival(volume.id(), holder, writer);
+    } else {
+      fence_holder(volume.id(), holder, &writer, /*includes_machine=*/true);
+    }
   }
   add_writer(volume.id(), writer);
 }
@@ -295,7 +299,8 @@ void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name
   // If the volume was shared, several machines of the host can remain, and none is preferred.
   const auto is_other_boot = [&](const auto& other) {
     return other.first != holder &&
-           VolumeClaim::match_holder(get_rules(), other, {holder}) != WriterMatch::kSameBoot;
+           (VolumeClaim::match_holder(get_rules(), other, {holder}) != WriterMatch::kSameBoot ||
+            is_rival(other, {holder}));
   };
   if (!claim.is_held && std::ranges::any_of(claim.writers, is_other_boot)) {
     fence_clients(volume_id, host);
@@ -353,21 +358,19 @@ void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& ident
     claim.last_writer =
         (claim.writers.empty() ? writer.key() : claim.writers.begin()->first).get_boot_scope();
   }
+  if (has_single_writers_ && !claim.is_held) {
+    claim.last_socket_digest = derive_writer_id(
+        (claim.writers.empty() ? writer.key() : claim.writers.begin()->first).socket_path);
+  }
   if (claim.writers.empty()) claim.is_held = false;
 }
 
-void WriterClaims::count_writable_mapping(VolumeId volume_id) {
-  if (has_strict_fences_ && has_counted_shared_writer(get_claim(volume_id).writer_change_count)) {
-    ++get_mutable_claim(volume_id).writer_change_count;
-  }
-}
-
-void WriterClaims::count_attached_shared_writers() {
-  for (auto& [volume_id, claim] : claims_) {
-    if (!claim.is_shared || !claim.has_several_boots()) continue;
-    claim.writer_change_count += kSharedWriterIncrement;
-    on_change_(volume_id);
-  }
+uint32_t WriterClaims::count_writable_mapping(VolumeId volume_id) {
+  if (!has_strict_fences_ || get_shared_writer_count(get_claim(volume_id).writer_change_count) == 0)
+    return 0;
+  uint64_t& change_count = get_mutable_claim(volume_id).writer_change_count;
+  change_count += has_single_writers_ ? kSharedWriterIncrement : 1;
+  return has_single_writers_ ? get_shared_writer_count(change_count) : 0;
 }
 
 Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
@@ -469,12 +472,14 @@ void WriterClaims::update_peer_address(const WriterSession& writer) {
 void WriterClaims::update_controller_mask(const WriterIdentity& identity) {
   for (auto& [volume_id, claim] : claims_) {
     if (auto node = claim.writers.extract(identity); !node.empty()) {
+      const WriterIdentity earlier = node.key();
       node.key().controller_mask |= identity.controller_mask;
       for (const uint64_t boot_id : identity.list_partner_boot_ids()) {
         node.key().merge_partner_boot_id(boot_id);
       }
       node.key().logout_id = identity.logout_id;
       node.key().partner_logout_id = identity.partner_logout_id;
+      if (has_single_writers_) node.key().keep_partner_path(earlier);
       claim.exempt_partner_path(node.key());
       claim.writers.insert(std::move(node));
       on_change_(volume_id);

@@ -11,7 +11,8 @@ namespace pairstore {
 
 // The writers and fences of each volume. A writer is attached from its first attach or write until
 // its last session detaches in order, or until it is fenced. The writers of a volume that is not
-// shared run in one boot of one machine, and hold its claim, which excludes all others.
+// shared hold its claim, which excludes all others. They are one gateway, one initiator, or the
+// library processes of one boot.
 //
 // A fence refuses the clients that its scope had for good, and later clients until an operator
 // lifts it.
@@ -19,12 +20,15 @@ class WriterClaims {
  public:
   // on_change is called for each volume whose save_volume() may change, except by
   // remove_all_volumes(). A change of the rules must be followed by identify_writers().
+  // AccessControl describes may_reconnect.
   WriterClaims(const VolumeCatalog& catalog, const HostSessionTable& sessions,
                std::function<std::vector<WriterSession>()> list_open_sessions,
+               std::function<bool(const std::string& /*host_name*/)> may_reconnect,
                std::function<void(VolumeId)> on_change)
       : catalog_(catalog),
         sessions_(sessions),
         list_open_sessions_(std::move(list_open_sessions)),
+        may_reconnect_(std::move(may_reconnect)),
         on_change_(std::move(on_change)) {}
 
   [[nodiscard]] ClaimRules get_rules() const;
@@ -33,12 +37,16 @@ class WriterClaims {
   // counts the writers of a shared volume.
   [[nodiscard]] bool has_strict_fences() const { return has_strict_fences_; }
   void set_strict_fences(bool has_strict_fences) { has_strict_fences_ = has_strict_fences; }
+  // The rules of feature level 5: rivals exclude each other. See are_rival_writers().
+  [[nodiscard]] bool has_single_writers() const { return has_single_writers_; }
+  void set_single_writers(bool has_single_writers) { has_single_writers_ = has_single_writers; }
 
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   void save_volume(VolumeId volume_id, bool includes_client_ids, proto::VolumeAccess& access) const;
   void remove_volume(VolumeId volume_id);
   // For a new writable mapping, whose host may have been unmapped while its gateway was stopped.
-  void count_writable_mapping(VolumeId volume_id);
+  // Returns its Mapping.generation.
+  uint32_t count_writable_mapping(VolumeId volume_id);
   // For the start of feature level 4. Counts one join of each shared volume that several boots have
   // attached, so that its writable mappings are counted before a gateway restarts.
   void count_attached_shared_writers();
@@ -55,13 +63,16 @@ class WriterClaims {
   }
   [[nodiscard]] bool is_shared(VolumeId volume_id) const { return get_claim(volume_id).is_shared; }
   [[nodiscard]] std::vector<VolumeId> list_session_volumes(ClientId client_id) const;
+  [[nodiscard]] bool has_session(VolumeId volume_id, ClientId client_id) const {
+    return volumes_by_client_.contains({client_id, volume_id});
+  }
   // True if add_writer() would change anything.
   [[nodiscard]] bool is_new_writer(VolumeId volume_id, ClientId client_id) const;
   // Fails with kReservationConflict, or with kLimitExceeded beyond kMaxWriterCount.
   [[nodiscard]] Status check_write(const Volume& volume, const WriterSession& writer) const;
   [[nodiscard]] Status check_exclusive(const Volume& volume) const;
-  // Returns the writers that replace_boot() would fence. Empty if the session could not write even
-  // without them.
+  // Returns the writers that replace_boot() would fence: other boots, or else rivals that are not
+  // gateways. Empty if the session could not write even without them.
   [[nodiscard]] std::vector<WriterIdentity> list_other_boots(const Volume& volume,
                                                              const WriterSession& writer) const;
 
@@ -114,7 +125,26 @@ class WriterClaims {
   void confirm_session(ClientId client_id);
   void release_superseded_claim(VolumeId volume_id);
 
+  // These apply the rules of feature level 5, and are in rival_writers.cc.
+  // Returns the holders of the writer's own boot that exclude it.
+  [[nodiscard]] std::vector<WriterIdentity> list_rivals(VolumeId volume_id,
+                                                        const WriterSession& writer) const;
+  // Fails with kReservationConflict if the writer has a rival. One that is attached already, from
+  // before level 5, passes unless is_gateway_start.
+  [[nodiscard]] Status check_rivals(const Volume& volume, const WriterSession& writer,
+                                    bool is_gateway_start = false) const;
+
  private:
+  [[nodiscard]] bool is_rival(const VolumeClaim::WriterMap::value_type& holder,
+                              const WriterSession& writer) const;
+  // True for an initiator that has shut down all its paths in order, and so resends nothing.
+  [[nodiscard]] bool has_departed(const VolumeClaim::WriterMap::value_type& holder) const;
+  void remove_departed_rivals(VolumeId volume_id, const WriterSession& writer);
+  void fence_rival(VolumeId volume_id, const WriterIdentity& rival, const WriterSession& successor);
+  // Requires that the gateway is a writer of the volume.
+  void record_gateway_start(VolumeId volume_id, const WriterSession& gateway,
+                            const proto::GatewayStart& start);
+
   // Empty for a session that has ended.
   [[nodiscard]] std::string_view get_instance_name(ClientId client_id) const;
   void add_instance_digest(const WriterIdentity& identity, ClientId client_id,
@@ -127,6 +157,8 @@ class WriterClaims {
   // VolumeClaim::check_fences(), which from feature level 4 covers an initiator's other path too.
   [[nodiscard]] Status check_fences(const Volume& volume, const VolumeClaim& claim,
                                     const WriterSession& writer, bool lifts_fence) const;
+  // Merges those of the administrator, and of the writer's host.
+  void merge_lifted_fences(VolumeClaim& claim, const WriterSession& writer) const;
   // Adds client_ids to destination, which belongs to claim, and enforces kMaxExpiredClientCount.
   void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination,
                              VolumeClaim& claim) const;
@@ -145,9 +177,11 @@ class WriterClaims {
   const VolumeCatalog& catalog_;
   const HostSessionTable& sessions_;
   std::function<std::vector<WriterSession>()> list_open_sessions_;
+  std::function<bool(const std::string&)> may_reconnect_;
   std::function<void(VolumeId)> on_change_;
   bool has_typed_writers_ = false;
   bool has_strict_fences_ = false;
+  bool has_single_writers_ = false;
   absl::flat_hash_map<VolumeId, VolumeClaim> claims_;
   absl::btree_set<std::pair<ClientId, VolumeId>> volumes_by_client_;
 };

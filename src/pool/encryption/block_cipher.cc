@@ -17,7 +17,7 @@ bool is_zero_sector(ByteSpan sector) { return sector[0] == std::byte{0} && is_al
 
 }  // namespace
 
-BlockCipher::BlockCipher(const std::optional<PoolKey>& key) : key_(key) {
+BlockCipher::BlockCipher(const std::optional<PoolKey>& key) {
   if (!key) return;
   static const bool is_initialized = gcry_check_version(GCRYPT_VERSION) != nullptr;
   gcry_cipher_hd_t cipher = nullptr;
@@ -25,12 +25,6 @@ BlockCipher::BlockCipher(const std::optional<PoolKey>& key) : key_(key) {
                   gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_XTS, 0) == 0);
   cipher_.reset(cipher, gcry_cipher_close);
   PAIRSTORE_CHECK(gcry_cipher_setkey(cipher, key->data(), sizeof(PoolKey)) == 0);
-}
-
-std::vector<BlockCipher> BlockCipher::create_copies(size_t count) const {
-  std::vector<BlockCipher> copies;
-  while (key_ && copies.size() < count) copies.emplace_back(key_);
-  return copies;
 }
 
 void BlockCipher::set_tweak(VolumeId lineage_id, uint64_t block_index) {

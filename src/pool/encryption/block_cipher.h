@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "pool/encryption/pool_key.h"
 
@@ -17,12 +16,8 @@ namespace pairstore {
 // so sectors that were encrypted at different times combine into a valid block.
 class BlockCipher {
  public:
-  // Without a key, data is stored as it is.
+  // Without a key, data is stored as it is. Each thread needs its own object, and not a copy.
   explicit BlockCipher(const std::optional<PoolKey>& key);
-
-  // Returns count independent ciphers with the same key, each for one thread, or none without a
-  // key.
-  [[nodiscard]] std::vector<BlockCipher> create_copies(size_t count) const;
 
   // offset is in the volume. It and the size are multiples of kSectorSize.
   void encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan plaintext,
@@ -34,7 +29,6 @@ class BlockCipher {
   void set_tweak(VolumeId lineage_id, uint64_t block_index);
   void encrypt_block(ByteSpan plaintext, MutableByteSpan ciphertext);
 
-  std::optional<PoolKey> key_;
   // From libgcrypt, whose XTS uses the vector AES instructions, unlike that of OpenSSL 3.0.
   std::shared_ptr<gcry_cipher_handle> cipher_;
 };

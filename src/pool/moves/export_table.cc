@@ -8,6 +8,8 @@
 
 #include "base/test_hooks.h"
 #include "pool/moves/item_registrations.h"
+#include "pool/protection/pool_time.h"
+#include "pool/protection/volume_sets.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -131,9 +133,16 @@ std::span<const VolumeId> ExportTable::list_withheld_ids(const MoveExport& move)
   return {std::ranges::partition_point(ids, is_deleted), ids.end()};
 }
 
-MoveItem ExportTable::describe_item(const Volume& volume) const {
+MoveItem ExportTable::describe_item(const Volume& volume, bool carries_protection) const {
   MoveItem item = make_item(volume);
-  item.set_catalog_entry(volume.SerializeAsString());
+  Volume entry = volume;
+  if (!carries_protection) {
+    entry.clear_protection();
+  } else if (entry.protection().has_lock_end()) {
+    proto::PoolTime& end = *entry.mutable_protection()->mutable_lock_end();
+    end.set_running_milliseconds(get_remaining_milliseconds(end, catalog_.get_pool_time()));
+  }
+  item.set_catalog_entry(entry.SerializeAsString());
   *item.mutable_access() = access_.describe_exported_volume(volume.id());
   return item;
 }
@@ -275,6 +284,7 @@ ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCom
   if (has_safe_revert(command)) move.set_protocol_version(command.protocol_version());
   clear_added_ids(move);
   const MoveCommand::StartRound& request = command.start_round();
+  move.set_carries_protection(request.carries_protection());
   move.set_last_pinned_id(request.logs_snapshots() ? catalog_.get_last_volume_id() : 0);
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(move, request);
   if (!takes_snapshots(move, command)) return operations;
@@ -365,6 +375,7 @@ ExportTable::Operations ExportTable::commit_export(MoveExport& move, const MoveC
   if (!volumes) return forward_error(volumes);
   move.set_state(MoveExport::COMMITTED);
   record_probe("move.commit_applied");
+  VolumeSets(catalog_).record_departure(*volumes);
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(move, {});
   for (const Volume* volume : *volumes) {
     move.add_source_ids(volume->id());
@@ -573,12 +584,41 @@ std::vector<const Volume*> ExportTable::list_controlled_volumes(const MoveExport
   return volumes;
 }
 
+Status ExportTable::check_protection(const MoveExport& move, const MoveCommand& command) const {
+  if (std::cmp_less(move.volume_names_size(), move.volume_count())) return {};  // It is one page.
+  if (Status status = VolumeSets(catalog_).check_move(move.volume_names()); !status) return status;
+  if (command.has_begin_export() ||
+      (command.has_start_round() ? command.start_round().carries_protection()
+                                 : move.carries_protection())) {
+    return {};
+  }
+  const absl::flat_hash_set<std::string> names(move.volume_names().begin(),
+                                               move.volume_names().end());
+  const ProtectionIndex& index = catalog_.get_protection_index();
+  std::vector<VolumeId> protected_ids;
+  for (const auto& [key, end] : index.get_lock_ends()) protected_ids.push_back(key.second);
+  for (const auto* sets :
+       {&index.get_groups(), &index.get_schedules(), &index.get_replications()}) {
+    for (const auto& [name, members] : *sets) protected_ids.push_back(*members.begin());
+  }
+  for (const VolumeId volume_id : protected_ids) {
+    const std::string& name = catalog_.find_by_id(volume_id)->name();
+    if (!names.contains(split_snapshot_name(name).first)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "'{}' has a lock, a group or a schedule, or is replicated, which this move "
+                      "would lose; upgrade the managers and both controllers of pool {}",
+                      name, move.destination().pool_name());
+  }
+  return {};
+}
+
 Status ExportTable::check_movable(const MoveExport& move, const MoveCommand& command) const {
   for (const Volume* volume : list_controlled_volumes(move)) {
     Status status = access_.check_movable(*volume);
     if (status && command.protocol_version() != 0) status = pinned_hosts_.check_movable(*volume);
     if (!status) return status;
   }
+  if (Status status = check_protection(move, command); !status) return status;
   const size_t item_count = get_digest(move).count;
   const bool is_paged = move.volume_count() != 0 || command.commit_export().has_item_count();
   if (is_paged || item_count <= kMaxUnpagedItemCount) return {};

@@ -28,7 +28,8 @@ class ExportTable {
   // Returns the snapshots that the catalog still has for a move in its cutover.
   [[nodiscard]] std::span<const VolumeId> list_withheld_ids(const proto::MoveExport& move) const;
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
-  [[nodiscard]] proto::MoveItem describe_item(const Volume& volume) const;
+  // See StartRound.carries_protection.
+  [[nodiscard]] proto::MoveItem describe_item(const Volume& volume, bool carries_protection) const;
   // Requires a moved volume and an open session. Fails if the client may not follow the volume.
   [[nodiscard]] Result<proto::MoveQueryResult::Redirect> get_redirect(
       VolumeId volume_id, ClientId client_id, bool is_incoming, bool is_read_only = false) const;
@@ -72,6 +73,9 @@ class ExportTable {
   [[nodiscard]] std::vector<const Volume*> list_volumes(const proto::MoveExport& move) const;
   [[nodiscard]] Status check_movable(const proto::MoveExport& move,
                                      const proto::MoveCommand& command) const;
+  // Fails if the move would split a group or a schedule, or lose one of them or a lock.
+  [[nodiscard]] Status check_protection(const proto::MoveExport& move,
+                                        const proto::MoveCommand& command) const;
   // These two describe list_volumes(move), but their time does not grow with its snapshots.
   [[nodiscard]] IdSetDigest get_digest(const proto::MoveExport& move) const;
   // See AccessControl::list_controlled_volumes().

@@ -75,16 +75,31 @@ Status ExportTracker::check_command(const proto::Command& command) const {
 void ExportTracker::record_command(const proto::Command& command, ClientId client_id) {
   const proto::MoveCommand& move = command.move();
   if (!exports_by_name_.empty()) record_snapshot_changes(command);
-  if (move.has_start_round()) start_round(move, client_id);
+  if (move.has_start_round()) {
+    start_round(move, client_id);
+    get_tracked_export(move.move_id()).started_round = move.round();
+  }
   if (move.has_commit_export() || move.has_cancel_export()) {
     end_round(get_tracked_export(move.move_id()));
     tracked_exports_.erase(move.move_id());
   }
 }
 
+bool ExportTracker::has_started_round(uint64_t move_id, uint64_t round) const {
+  const auto entry = tracked_exports_.find(move_id);
+  return entry != tracked_exports_.end() && round != 0 && entry->second.started_round == round;
+}
+
+void ExportTracker::register_copier(uint64_t move_id, ClientId client_id) {
+  if (const auto entry = tracked_exports_.find(move_id); entry != tracked_exports_.end()) {
+    entry->second.copier_client_id = client_id;
+  }
+}
+
 bool ExportTracker::is_from_mover(const HostRequest& request) const {
   return absl::c_any_of(tracked_exports_, [&request](const auto& entry) {
-    return entry.second.round.mover_client_id == request.client_id;
+    return entry.second.round.mover_client_id == request.client_id ||
+           (request.client_id != 0 && entry.second.copier_client_id == request.client_id);
   });
 }
 
@@ -139,6 +154,7 @@ void ExportTracker::start_round(const proto::MoveCommand& command, ClientId move
       .logs_snapshots = command.start_round().logs_snapshots(),
       .is_live = !takes_snapshots(move, command),
       .exports_fourth_level_fields = has_safe_revert(command),
+      .carries_protection = move.carries_protection(),
       .volumes = describe_volumes(move.move_id()),
       .temporary_snapshots = {move.temporary_snapshots().begin(), move.temporary_snapshots().end()},
       .last_volume_id = command.start_round().logs_snapshots() ? move.last_pinned_id() : UINT32_MAX,
@@ -160,6 +176,10 @@ void ExportTracker::record_snapshot_changes(const proto::Command& command) {
       record_snapshot(make_snapshot_name(name, snapshots->name()));
     }
   }
+  const auto& locked = command.protection().lock_snapshots();
+  for (const std::string& name : locked.volume_names()) {
+    record_snapshot(make_snapshot_name(name, locked.name()));
+  }
   record_snapshot(command.delete_volume().name());
   record_snapshot(command.set_volume_limits().name());
   record_snapshot(command.access().volume_name());
@@ -176,7 +196,11 @@ void ExportTracker::record_snapshot(const std::string& name) {
   const auto entry = exports_by_name_.find(split_snapshot_name(name).first);
   if (entry == exports_by_name_.end()) return;
   TrackedExport& tracked = *entry->second;
-  if (const Volume* snapshot = exports_.get_catalog().find_by_name(name)) {
+  const Volume* snapshot = exports_.get_catalog().find_by_name(name);
+  if (snapshot != nullptr && snapshot->protection().has_lock_end() &&
+      !tracked.round.carries_protection) {
+    end_round(tracked);  // The next one is refused.
+  } else if (snapshot != nullptr) {
     log_snapshot_entry(tracked,
                        {.volume_id = snapshot->id(), .kind = LogEntry::Kind::kSnapshotChange});
   } else if (tracked.round.log_state == MoveQueryResult::VALID) {
@@ -209,7 +233,12 @@ std::vector<MoveItem> ExportTracker::describe_volumes(uint64_t move_id) const {
     const Volume* volume = exports_.get_catalog().find_by_name(name);
     if (volume == nullptr) continue;
     // The start or exit of a further process of a writer must not end the round.
-    MoveItem& item = items.emplace_back(exports_.describe_item(*volume));
+    // Nor must the run of a schedule.
+    Volume entry = *volume;
+    for (int index = 0; index < entry.protection().schedules_size(); ++index) {
+      entry.mutable_protection()->mutable_schedules(index)->clear_last_period_start();
+    }
+    MoveItem& item = items.emplace_back(exports_.describe_item(entry, /*carries_protection=*/true));
     for (auto& writer : *item.mutable_access()->mutable_writers()) {
       writer.clear_absent_instance_digests();
     }
@@ -223,7 +252,7 @@ bool ExportTracker::has_unchanged_volumes(uint64_t move_id, const Round& round) 
 }
 
 MoveItem ExportTracker::describe_item(Round& round, const Volume& volume) const {
-  MoveItem item = exports_.describe_item(volume);
+  MoveItem item = exports_.describe_item(volume, round.carries_protection);
   if (item.kind() == MoveItem::SNAPSHOT && item.access().ByteSizeLong() > 0) {
     round.mapped_snapshot_ids.insert(item.id());
   }

@@ -25,7 +25,10 @@ class ExportTracker {
   [[nodiscard]] Status check_command(const proto::Command& command) const;
   void record_command(const proto::Command& command, ClientId client_id);
 
-  // True if the request comes from the mover of its volume, which the volume's limits exempt.
+  // True if this owner has journaled the round's start, and the round is the export's last.
+  [[nodiscard]] bool has_started_round(uint64_t move_id, uint64_t round) const;
+  void register_copier(uint64_t move_id, ClientId client_id);
+  // True if the request comes from the mover or copier of a move, which volumes' limits exempt.
   [[nodiscard]] bool is_from_mover(const HostRequest& request) const;
   // For list_items, read_write_log and report_progress. Requires the export's current round.
   Result<proto::MoveQueryResult> answer_query(const proto::MoveQuery& query);
@@ -48,6 +51,7 @@ class ExportTracker {
     bool is_live = false;
     // The mover removes what its destination cannot store. An earlier one would pass it on.
     bool exports_fourth_level_fields = false;
+    bool carries_protection = false;
     // The state at the start. A change of one of the volumes ends the round.
     std::vector<proto::MoveItem> volumes;
     std::vector<proto::MoveItem> temporary_snapshots;
@@ -65,6 +69,8 @@ class ExportTracker {
     Round round;
     proto::MoveProgress progress;
     TimePoint report_time;
+    uint64_t started_round = 0;
+    ClientId copier_client_id = 0;
   };
 
   // Also records the mover's activity.

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "pool/moves/item_registrations.h"
 #include "protocol/move_rules.h"
+#include "protocol/protection_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -38,6 +39,17 @@ VolumeId find_withheld_id(const Import& move, VolumeId item_id) {
 
 bool is_temporary(const MoveItem& item) { return item.kind() == MoveItem::TEMPORARY_SNAPSHOT; }
 
+bool has_valid_catalog_entry(const VolumeCatalog& catalog, const MoveItem& item) {
+  Volume entry;
+  if (!entry.ParseFromString(item.catalog_entry())) return false;
+  const proto::VolumeProtection& protection = entry.protection();
+  const auto is_valid = [](const auto& schedule) {
+    return validate_schedule(schedule).has_value();
+  };
+  return (catalog.has_pool_time() || !entry.has_protection()) && !protection.has_deletion() &&
+         !protection.has_staging() && absl::c_all_of(protection.schedules(), is_valid);
+}
+
 // Checks everything that the activation relies on.
 Status validate_item(const VolumeCatalog& catalog, const Import& move, const MoveItem& item) {
   if (Status status = validate_volume_size(item.size_bytes()); !status) return status;
@@ -49,8 +61,7 @@ Status validate_item(const VolumeCatalog& catalog, const Import& move, const Mov
   const Volume* namesake = catalog.find_withheld_snapshot(item.name());
   if ((namesake != nullptr && namesake->id() != find_withheld_id(move, item.id())) ||
       !absl::c_linear_search(move.volume_names(), split_snapshot_name(item.name()).first) ||
-      absl::c_any_of(move.images(), has_same_name) ||
-      !Volume().ParseFromString(item.catalog_entry())) {
+      absl::c_any_of(move.images(), has_same_name) || !has_valid_catalog_entry(catalog, item)) {
     return make_error(ErrorCode::kInvalidArgument, "item {} ({}) is invalid for move {:016x}",
                       item.id(), item.name(), move.move_id());
   }
@@ -314,6 +325,7 @@ ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& im
   MoveImage& added = *move.add_images() = image;
   added.set_volume_id(operation.target_id);
   added.clear_is_withheld();
+  added.clear_lock_end_unix_milliseconds();
   if (image.item().has_access())
     set_item_access(move, image.item().access(), *added.mutable_item());
   if (image.is_withheld()) withhold_image(move, item_id);
@@ -330,6 +342,7 @@ MoveImage ImportTable::describe_withheld_image(const Import& move, int index) co
   image.set_copied_offset(volume.size_bytes());
   image.set_volume_id(volume.id());
   image.set_is_withheld(true);
+  image.set_lock_end_unix_milliseconds(volume.protection().lock_end().unix_milliseconds());
   return image;
 }
 
@@ -352,6 +365,7 @@ void ImportTable::hide_image(Import& move, VolumeId item_id) {
   const int index = find_withheld_index(move, item_id);
   MoveImage& image = *move.add_images() = describe_withheld_image(move, index);
   image.clear_is_withheld();
+  image.clear_lock_end_unix_milliseconds();
   catalog_.hide_volume(image.volume_id());
   for (auto* ids : {move.mutable_withheld_item_ids(), move.mutable_withheld_volume_ids()}) {
     ids->erase(ids->begin() + index);
@@ -362,6 +376,11 @@ void ImportTable::publish_image(const MoveImage& image) {
   Volume attributes;
   attributes.ParseFromString(image.item().catalog_entry());
   attributes.set_name(image.item().name());
+  if (attributes.protection().has_lock_end()) {
+    proto::PoolTime& end = *attributes.mutable_protection()->mutable_lock_end();
+    end.set_running_milliseconds(end.running_milliseconds() +
+                                 catalog_.get_pool_time().running_milliseconds());
+  }
   catalog_.publish_hidden_volume(image.volume_id(), std::move(attributes));
 }
 
@@ -460,6 +479,11 @@ void ImportTable::rename_abandoned_copy(const std::string& name, uint64_t move_i
   for (const Volume& stored : catalog_.select_volumes(name + kSnapshotSeparator)) {
     Volume volume = stored;
     volume.set_name(new_name + stored.name().substr(name.size()));
+    if (catalog_.has_pool_time() && !is_snapshot_name(volume.name())) {
+      // Its snapshots still restore it. Its group and schedules belong to the kept copy.
+      volume.clear_protection();
+      volume.mutable_protection()->set_origin_uuid(get_origin_uuid(stored));
+    }
     volume.clear_uuid();
     volume.clear_limits();
     access_.remove_volume(volume.id());

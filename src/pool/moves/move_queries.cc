@@ -15,10 +15,13 @@ constexpr size_t kImagePageSize = kMaxFrameBodySize / 4;
 
 // Requires a snapshot, which no record changes after the one that creates it.
 bool is_checkpointed(const PoolState& state, VolumeId snapshot_id) {
-  return std::ranges::all_of(
-      state.get_generations(), [snapshot_id](const JournalGeneration& generation) {
-        return generation.index.get_source_volume(snapshot_id) == snapshot_id;
-      });
+  // A replica's point was written as a staging volume. The commit then copied it to its volume.
+  const Volume* snapshot = state.get_catalog().find_by_id(snapshot_id);
+  const bool is_point = snapshot != nullptr && snapshot->protection().has_recovery_point();
+  return std::ranges::all_of(state.get_generations(), [&](const JournalGeneration& generation) {
+    return is_point ? !generation.index.has_operation_on_volume(snapshot_id)
+                    : generation.index.get_source_volume(snapshot_id) == snapshot_id;
+  });
 }
 
 void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
@@ -28,6 +31,27 @@ void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
     output.Add(offset);
     output.Add(std::min(range.block_count * kBlockSize, volume_size - offset));
   }
+}
+
+// A move withholds a snapshot's name, but the pool serves it until the move ends.
+Result<const Volume*> find_snapshot(const PoolState& state, CredentialId credential_id,
+                                    const std::string& name, const std::string& uuid) {
+  const Volume* snapshot = state.get_catalog().find_by_name(name);
+  if (snapshot == nullptr) snapshot = state.get_catalog().find_withheld_snapshot(name);
+  if (snapshot != nullptr && is_snapshot_name(name) && snapshot->uuid() == uuid &&
+      state.get_access().check_mapping(credential_id, snapshot->id(), /*is_write=*/false)) {
+    return snapshot;
+  }
+  return make_error(ErrorCode::kNotFound, "snapshot {:?} was deleted, replaced or unmapped", name);
+}
+
+bool have_same_origin(const Volume& snapshot, const Volume& base) {
+  const std::string& origin_uuid = snapshot.protection().origin_uuid();
+  const std::string& base_origin_uuid = base.protection().origin_uuid();
+  // Snapshots from below feature level 5 have none.
+  return origin_uuid.empty() || base_origin_uuid.empty()
+             ? snapshot.lineage_id() == base.lineage_id()
+             : origin_uuid == base_origin_uuid;
 }
 
 }  // namespace
@@ -57,6 +81,10 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
     co_return locate_volume(context.request.client_id, query->locate_volume_id(),
                             /*is_incoming=*/query->move_id() != 0, query->is_read_only());
   }
+  if (query->has_compare_snapshots()) {
+    co_return co_await compare_snapshots(context.credential_id, query->compare_snapshots());
+  }
+  if (query->has_replication()) co_return query_replication(context.credential_id, *query);
   if (context.credential_id != kAdministratorCredentialId) {
     co_return make_error(ErrorCode::kPermissionDenied, "this MoveQuery needs the cluster secret");
   }
@@ -64,12 +92,54 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
     start_checkpoint_if_needed(query->required_checkpoint_offset());
     co_return list_moves(query->move_id());
   }
+  if (query->has_find_snapshot_changes()) {
+    co_return co_await find_changes(query->find_snapshot_changes());
+  }
+  if (query->has_read_change_log()) co_return read_change_log(query->read_change_log());
   if (query->has_list_images()) co_return list_images(*query);
   const Status status =
       dependencies_.state.get_exports().check_round(query->move_id(), query->round());
   if (!status) co_return forward_error(status);
   if (query->has_find_changes()) co_return co_await find_changes(query->find_changes());
+  if (query->has_copy_job()) co_return co_await execute_copy_job(*query);
+  if (query->has_register_copier()) {
+    dependencies_.tracker.register_copier(query->move_id(), context.request.client_id);
+    co_return MoveQueryResult();
+  }
   co_return dependencies_.tracker.answer_query(*query);
+}
+
+MoveQueryHandler::QueryResult MoveQueryHandler::read_change_log(
+    const MoveQuery::FindChanges& query) const {
+  const PoolState& state = dependencies_.state;
+  const auto item = state.get_catalog().check_read_range(query.item_id(), 0, kSectorSize);
+  if (!item) return forward_error(item);
+  // A rollback must not lose a point that the replica has.
+  if (!is_checkpointed(state, query.item_id())) {
+    dependencies_.checkpointer.request_checkpoint();
+    return make_error(ErrorCode::kUnavailable, "the snapshot has not been checkpointed yet");
+  }
+  const Volume* volume =
+      state.get_catalog().find_by_name(split_snapshot_name((*item)->name()).first);
+  return state.get_change_log().read_changes(volume == nullptr ? 0 : volume->id(), query);
+}
+
+Task<MoveQueryHandler::QueryResult> MoveQueryHandler::execute_copy_job(MoveQuery query) {
+  if (!dependencies_.tracker.has_started_round(query.move_id(), query.round())) {
+    co_return make_error(ErrorCode::kNotFound, "another owner has started round {}", query.round());
+  }
+  copy_jobs_.remove_rounds([this](uint64_t move_id, uint64_t round) {
+    return dependencies_.tracker.has_started_round(move_id, round);
+  });
+  Completion<Status> completion;
+  copy_jobs_.submit_job(query, completion.make_callback());
+  const Status status = co_await completion;
+  if (status) co_return MoveQueryResult();
+  // The mover's client would take the code of the copier's error for one of its own session.
+  MoveQueryResult result;
+  result.set_copy_error_code(std::to_underlying(status.error().code));
+  result.set_copy_error_message(status.error().message);
+  co_return result;
 }
 
 MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
@@ -96,13 +166,31 @@ MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
       entry.clear_withheld_volume_ids();
     }
   }
-  result.set_free_bytes(dependencies_.space.get_free_bytes());
   result.set_last_client_id(dependencies_.state.get_sessions().get_last_client_id());
   result.set_protocol_version(kMoveProtocolVersion);
+  result.set_accepts_copy_jobs(true);
   result.set_feature_level(dependencies_.replication.get_pool_feature_level());
+  add_space_and_offsets(result);
+  return result;
+}
+
+MoveQueryHandler::QueryResult MoveQueryHandler::query_replication(CredentialId credential_id,
+                                                                  const MoveQuery& query) const {
+  auto answer = dependencies_.replications.answer_query(query.replication(), credential_id);
+  if (!answer) return forward_error(answer);
+  start_checkpoint_if_needed(query.required_checkpoint_offset());
+  MoveQueryResult result;
+  *result.mutable_replication() = std::move(*answer);
+  result.set_feature_level(dependencies_.replication.get_pool_feature_level());
+  if (query.replication().has_describe()) add_space_and_offsets(result);
+  return result;
+}
+
+void MoveQueryHandler::add_space_and_offsets(MoveQueryResult& result) const {
+  result.set_free_bytes(dependencies_.space.get_free_bytes() +
+                        dependencies_.space.count_purgeable_bytes());
   result.set_journal_offset(dependencies_.state.get_ring().get_head().offset);
   result.set_checkpoint_offset(dependencies_.state.get_ring().get_tail().offset);
-  return result;
 }
 
 void MoveQueryHandler::start_checkpoint_if_needed(uint64_t required_offset) const {
@@ -167,6 +255,26 @@ MoveQueryHandler::QueryResult MoveQueryHandler::list_images(const MoveQuery& que
   return result;
 }
 
+Task<MoveQueryHandler::QueryResult> MoveQueryHandler::compare_snapshots(
+    CredentialId credential_id, proto::SnapshotComparison query) const {
+  const auto snapshot =
+      find_snapshot(dependencies_.state, credential_id, query.name(), query.uuid());
+  if (!snapshot) co_return forward_error(snapshot);
+  const auto base =
+      find_snapshot(dependencies_.state, credential_id, query.base_name(), query.base_uuid());
+  if (!base) co_return forward_error(base);
+  if (!have_same_origin(**snapshot, **base)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "'{}' is a snapshot of another volume than '{}'; take a full backup",
+                         query.base_name(), query.name());
+  }
+  MoveQuery::FindChanges changes;
+  changes.set_item_id((*snapshot)->id());
+  changes.set_base_id((*base)->id());
+  changes.set_offset(query.offset());
+  co_return co_await find_changes(std::move(changes));
+}
+
 Task<MoveQueryHandler::QueryResult> MoveQueryHandler::find_changes(
     MoveQuery::FindChanges query) const {
   const PoolState& state = dependencies_.state;
@@ -187,6 +295,11 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::find_changes(
                          .block_count = divide_rounding_up(volume_size, kBlockSize) - first_block};
   const auto difference = co_await dependencies_.store.compare_volumes(range, query.base_id());
   if (!difference) co_return forward_error(difference);
+  // The store takes a snapshot that was deleted during the comparison for an empty one.
+  for (const VolumeId volume_id : {query.item_id(), query.base_id()}) {
+    const auto volume = state.get_catalog().check_read_range(volume_id, 0, kSectorSize);
+    if (!volume && volume_id != 0) co_return forward_error(volume);
+  }
   MoveQueryResult result;
   proto::VolumeChanges& changes = *result.add_changes();
   changes.set_volume_id(query.item_id());

@@ -2,12 +2,14 @@
 
 #include "base/task_set.h"
 #include "pool/checkpointer.h"
+#include "pool/moves/copy_job_table.h"
 #include "pool/moves/export_tracker.h"
+#include "pool/replicas/replication_monitor.h"
 #include "pool/space/space_account.h"
 
 namespace pairstore {
 
-// Answers kMoveQuery requests, for the moves out of and into a pool.
+// Answers kMoveQuery requests, for the moves out of and into a pool, and for its replications.
 class MoveQueryHandler {
  public:
   struct Dependencies {
@@ -17,6 +19,7 @@ class MoveQueryHandler {
     Checkpointer& checkpointer;
     const SpaceAccount& space;
     ExportTracker& tracker;
+    ReplicationMonitor& replications;
     ReplyQueue& replies;
     const Replication& replication;
   };
@@ -24,6 +27,9 @@ class MoveQueryHandler {
   explicit MoveQueryHandler(const Dependencies& dependencies) : dependencies_(dependencies) {}
 
   void handle_query(const RequestContext& context, ByteSpan payload);
+  void set_copy_job_executor(CopyJobExecutor executor) {
+    copy_jobs_.set_executor(std::move(executor));
+  }
 
  private:
   using QueryResult = Result<proto::MoveQueryResult>;
@@ -31,13 +37,22 @@ class MoveQueryHandler {
   Task<> send_result(RequestContext context, Task<QueryResult> task);
   Task<QueryResult> answer_query(RequestContext context, ByteSpan payload);
   [[nodiscard]] proto::MoveQueryResult list_moves(uint64_t move_id) const;
+  [[nodiscard]] QueryResult query_replication(CredentialId credential_id,
+                                              const proto::MoveQuery& query) const;
+  void add_space_and_offsets(proto::MoveQueryResult& result) const;
   void start_checkpoint_if_needed(uint64_t required_offset) const;
   [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id, bool is_incoming,
                                           bool is_read_only) const;
   [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
+  [[nodiscard]] Task<QueryResult> compare_snapshots(CredentialId credential_id,
+                                                    proto::SnapshotComparison query) const;
   [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
 
+  [[nodiscard]] QueryResult read_change_log(const proto::MoveQuery::FindChanges& query) const;
+  Task<QueryResult> execute_copy_job(proto::MoveQuery query);
+
   Dependencies dependencies_;
+  CopyJobTable copy_jobs_;
   TaskSet tasks_;
 };
 

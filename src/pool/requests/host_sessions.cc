@@ -92,18 +92,27 @@ void HostSessions::bind_connection(const RequestContext& context, ByteSpan paylo
   replies_.send_immediate_reply(context, status ? Result<ByteSpan>() : forward_error(status));
 }
 
-bool HostSessions::begin_strict_fences() {
-  if (!writer_.has_feature_level(kFourthFeatureLevel) ||
-      state_.get_access().get_claims().has_strict_fences())
-    return false;
+bool HostSessions::begin_writer_rules() {
+  const ClaimRules rules = state_.get_access().get_claims().get_rules();
+  const bool begins_strict_fences =
+      rules < ClaimRules::kStrictFences && writer_.has_feature(Feature::kStrictFences);
+  const bool begins_single_writers =
+      rules < ClaimRules::kSingleWriters && writer_.has_feature(Feature::kSingleWriters);
+  if (!begins_strict_fences && !begins_single_writers) return false;
   proto::JournalCommand command;
-  command.mutable_writer_record()->mutable_begin_strict_fences();
-  PAIRSTORE_CHECK(writer_.append_command({}, command));
+  if (begins_strict_fences) {
+    command.mutable_writer_record()->mutable_begin_strict_fences();
+    PAIRSTORE_CHECK(writer_.append_command({}, command));
+  }
+  if (begins_single_writers) {
+    command.mutable_writer_record()->mutable_begin_single_writers();
+    PAIRSTORE_CHECK(writer_.append_command({}, command));
+  }
   return true;
 }
 
 Status HostSessions::check_identity(const proto::OpenSession& request) const {
-  if (!request.has_identity() || writer_.has_feature_level(kThirdFeatureLevel)) {
+  if (!request.has_identity() || writer_.has_feature(Feature::kTypedWriters)) {
     return validate_session_identity(request);
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -152,7 +161,7 @@ void HostSessions::update_stock_logins(CredentialId credential_id, const std::st
       state_.get_exports().get_pinned_hosts().get_login_mask(host_name, instance_name);
   const uint32_t mask = (former_mask & ~logout_mask) | login_mask;
   if (mask == former_mask || host_name.empty() || is_paused_ ||
-      !writer_.has_feature_level(kFourthFeatureLevel)) {
+      !writer_.has_feature(Feature::kStockLogins)) {
     return;
   }
   proto::JournalCommand command;

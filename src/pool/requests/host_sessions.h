@@ -16,8 +16,9 @@ class HostSessions {
 
   // Answers a kOpenSession request. Requires journal space for its record.
   void open_session(const RequestContext& context, ByteSpan payload);
-  // Starts the writer rules of feature level 4. Returns true if it has appended that small record.
-  bool begin_strict_fences();
+  // Starts the writer rules of the pool's feature level. Returns true if it has appended those
+  // small records.
+  bool begin_writer_rules();
   // Answers a kBindConnection request.
   void bind_connection(const RequestContext& context, ByteSpan payload);
   [[nodiscard]] ConnectionBindings& get_bindings() { return bindings_; }

@@ -17,7 +17,9 @@ size_t count_added_mappings(const PoolState& state, const proto::Command& comman
     const std::string& host_name = command.access().map_volume().host().name();
     return volume == nullptr || state.get_access().has_mapping(volume->id(), host_name) ? 0 : 1;
   }
-  if (!command.move().has_put_image()) return 0;
+  if (!command.move().has_put_image()) {
+    return get_incoming_access(state.get_catalog(), command).mappings_size();
+  }
   const auto& imports = state.get_imports().get_imports();
   const auto move = imports.find(command.move().move_id());
   const proto::MoveItem& item = command.move().put_image().item();
@@ -63,7 +65,7 @@ Status check_mapping_limit(const PoolState& state, const PoolConfig& pool,
   const size_t added_count = count_added_mappings(state, command);
   if (added_count == 0) return {};
   Status status = check_host_limit(state, command.access().map_volume().host().name());
-  for (const auto& mapping : command.move().put_image().item().access().mappings()) {
+  for (const auto& mapping : get_incoming_access(state.get_catalog(), command).mappings()) {
     if (status) status = check_host_limit(state, mapping.host_name());
   }
   if (!status) return status;

@@ -89,11 +89,11 @@ Result<proto::PersistentReservationCommand> PersistentReservationHandler::author
                       "the payload of {} bytes is not a PersistentReservationCommand message",
                       payload.size());
   }
-  if (!writer_.has_feature_level(kThirdFeatureLevel)) {
+  if (!writer_.has_feature(Feature::kPersistentReservations)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "pool {} has persistent reservations only from feature level {}; upgrade "
                       "both of its controllers",
-                      pool_.get_pool().name, kThirdFeatureLevel);
+                      pool_.get_pool().name, get_required_level(Feature::kPersistentReservations));
   }
   if (context.is_from_stock_host) command->set_credential_id(context.credential_id);
   const AccessControl& access = state_.get_access();
@@ -120,7 +120,7 @@ Result<proto::PersistentReservationCommand> PersistentReservationHandler::author
   }
   if (!status) return forward_error(status);
   command->clear_peer_address();
-  command->set_has_guaranteed_count(writer_.has_feature_level(kFourthFeatureLevel));
+  command->set_has_guaranteed_count(writer_.has_feature(Feature::kGuaranteedRegistrations));
   command->mutable_sender()->set_host_name(host->name());
   command->mutable_sender()->set_host_registration_id(host->registration_id());
   return std::move(*command);

@@ -1,62 +1,109 @@
 #include "pool/requests/read_path.h"
 
+#include <set>
+
 #include "pool/access/host_guard.h"
 #include "pool/moves/move_queries.h"
+#include "pool/protection/protection_queries.h"
 #include "pool/requests/allocation_map.h"
 #include "pool/requests/query_page.h"
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
 #include "protocol/manager_record_rules.h"
+#include "protocol/name_digest.h"
+#include "protocol/volume_rules.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
 
-void add_last_writes(const proto::Query& query, const std::string& pool_name,
-                     const PoolState& state, proto::QueryResult& result) {
-  if (!query.includes_last_writes() || result.volumes_size() != 1) return;
+void add_socket_changes(const proto::Query& query, const PoolState& state,
+                        proto::QueryResult& result) {
+  if (!query.includes_socket_changes() || result.volumes_size() != 1) return;
   proto::VolumeInfo& info = *result.mutable_volumes(0);
-  *info.mutable_last_writes() = state.get_last_writes().describe_volume(pool_name, info.id());
   // A registered host's result lacks these fields otherwise.
   const VolumeClaim& claim = state.get_access().get_claims().get_claim(info.id());
   info.mutable_access()->set_socket_change_count(claim.socket_change_count);
   info.mutable_access()->set_last_socket_digest(claim.last_socket_digest);
 }
 
+void add_name_digest(const PoolState& state, proto::QueryResult& result) {
+  proto::Query query;
+  query.set_omits_snapshots(true);
+  std::set<std::string> names;
+  for (const Volume& volume : state.get_catalog().select_volumes(query, SIZE_MAX)) {
+    names.insert(split_snapshot_name(volume.name()).first);
+  }
+  uint64_t digest = 0;
+  for (const std::string& name : names) digest ^= compute_name_digest(name);
+  result.set_name_digest(digest);
+  add_moving_names(state, "", result);
+}
+
+void add_feature_flags(const proto::Query& query, const PoolState& state, FeatureLevel level,
+                       proto::QueryResult& result) {
+  result.set_stores_manager_records(supports_feature(level, Feature::kManagerRecords));
+  result.set_stores_protection(supports_feature(level, Feature::kProtection));
+  if (!supports_feature(level, Feature::kRequestDigests)) return;
+  const uint64_t digest = query.request_digest();
+  result.set_is_request_applied(digest != 0 &&
+                                state.get_applied_requests().contains_digest(digest));
+}
+
 }  // namespace
 
-void ReadPath::handle_read(const RequestContext& context) {
-  const HostRequest& request = context.request;
+ReadPath::ReadPath(Dependencies dependencies)
+    : state_(dependencies.state),
+      store_(dependencies.store),
+      cipher_(dependencies.key),
+      replies_(dependencies.replies),
+      space_(dependencies.space),
+      replication_(dependencies.replication) {
+  StoreReaders* readers = store_.find_readers();
+  if (readers == nullptr) return;
+  distributor_.emplace(ReadDistributor::Dependencies{
+      .clock = dependencies.clock,
+      .epoch = dependencies.epoch,
+      .key = dependencies.key,
+      .state = state_,
+      .readers = *readers,
+      .replies = replies_,
+      .on_unavailable = [this](const RequestContext& context) { repeat_read(context); },
+      .on_journal_space = std::move(dependencies.on_journal_space)});
+}
+
+void ReadPath::handle_read(const RequestContext& context, bool may_use_threads) {
   const Result<const Volume*> volume = check_read(context);
   if (!volume) {
     refuse_read(context, volume.error());
-    return;
+  } else if (distributor_ && may_use_threads) {
+    distributor_->start_read(context, (*volume)->lineage_id());
+  } else {
+    read_on_loop(context, (*volume)->lineage_id());
   }
+}
 
+void ReadPath::read_on_loop(const RequestContext& context, VolumeId lineage_id) {
+  const HostRequest& request = context.request;
   const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
-  const auto on_complete = [this, reply](const Status& status) {
-    if (!status && status.error().code == ErrorCode::kUnavailable &&
-        retries_.try_record_read(reply->context.request)) {
-      handle_read(reply->context);  // With a new reply, because it can see later records.
-      return;
-    }
-    if (!status) {
+  const auto on_complete = [this, reply, lineage_id](const Status& status) {
+    if (status) {
+      cipher_.decrypt_blocks(lineage_id, reply->context.request.offset / kBlockSize,
+                             reply->buffer.get_bytes());
+      replies_.set_read_result(reply, reply->get_requested_bytes());
+    } else if (status.error().code == ErrorCode::kUnavailable) {
+      repeat_read(reply->context);
+    } else {
       replies_.set_read_result(reply, forward_error(status));
-      return;
     }
-    const HostRequest& read = reply->context.request;
-    const MutableByteSpan blocks = reply->buffer.get_bytes();
-    replies_.set_read_result(reply, blocks.subspan(read.offset % kBlockSize, read.length));
   };
   const SectorRead read{.volume_id = request.volume_id,
                         .offset = request.offset,
                         .length = request.length,
                         .generation_count = state_.get_generations().size(),
-                        .blocks = reply->buffer.get_bytes(),
-                        .ciphers = ciphers_,
-                        .lineage_id = (*volume)->lineage_id()};
+                        .blocks = reply->buffer.get_bytes()};
   const uint64_t required_offset = read_sectors(state_, store_, read, on_complete);
   replies_.hold_read_reply(reply, required_offset);
 }
@@ -88,21 +135,21 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
   result.set_catalog_generation(state_.get_catalog().get_generation());
-  result.set_stores_manager_records(is_administrator &&
-                                    replication_.get_pool_feature_level() >= kThirdFeatureLevel);
-  if (is_administrator && replication_.get_pool_feature_level() >= kFourthFeatureLevel) {
-    const uint64_t digest = query->request_digest();
-    result.set_is_request_applied(digest != 0 &&
-                                  state_.get_applied_requests().contains_digest(digest));
+  if (is_administrator) {
+    add_feature_flags(*query, state_, replication_.get_pool_feature_level(), result);
   }
+  const auto add_volume = [&](const Volume& volume) {
+    return (*result.add_volumes() = describe_volume(volume, context.credential_id)).ByteSizeLong();
+  };
   Status status;
   if (is_administrator && query->volume_name() == kHostRecordSelector) {
-    std::vector<std::reference_wrapper<const proto::HostRecord>> hosts;
-    for (const auto& [name, host] : access.get_hosts().get_records()) hosts.emplace_back(host);
+    auto hosts = access.get_hosts().select_records(*query, result);
     const auto add_host = [&](const proto::HostRecord& host) {
       return (*result.add_hosts() = host).ByteSizeLong();
     };
     status = fill_query_page(*query, std::move(hosts), add_host, result);
+  } else if (is_administrator && query->volume_name() == kNameDigestSelector) {
+    add_name_digest(state_, result);
   } else if (is_administrator && query->volume_name() == kManagerRecordSelector) {
     std::vector<std::reference_wrapper<const proto::ManagerRecord>> records;
     for (const auto& [name, record] : state_.get_manager_records().get_records()) {
@@ -112,17 +159,14 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
       return (*result.add_manager_records() = record).ByteSizeLong();
     };
     status = fill_query_page(*query, std::move(records), add_record, result);
-  } else {
+  } else if (!is_administrator ||
+             !fill_protection_page(state_.get_catalog(), *query, add_volume, result)) {
     const auto volumes =
         is_administrator
             ? state_.get_catalog().select_volumes(*query, get_max_selection_size(*query))
             : access.select_mapped_volumes(context.credential_id, query->volume_name());
-    const auto add_volume = [&](const Volume& volume) {
-      return (*result.add_volumes() = describe_volume(volume, context.credential_id))
-          .ByteSizeLong();
-    };
     status = fill_query_page(*query, volumes, add_volume, result);
-    add_last_writes(*query, pool_name_, state_, result);
+    add_socket_changes(*query, state_, result);
     if (query->writer_activity_milliseconds() > 0 && result.volumes_size() == 1) {
       add_active_writers(std::chrono::milliseconds(query->writer_activity_milliseconds()), result);
     }
@@ -154,7 +198,10 @@ Result<const Volume*> ReadPath::check_read(const RequestContext& context) const 
         context.credential_id, get_initiator_id(context), request.volume_id, /*is_write=*/false);
   }
   if (!status) return forward_error(status);
-  return state_.get_catalog().check_read_range(request.volume_id, request.offset, request.length);
+  auto volume =
+      state_.get_catalog().check_read_range(request.volume_id, request.offset, request.length);
+  if (volume) status = state_.get_replications().check_readable(**volume);
+  return status ? volume : forward_error(status);
 }
 
 void ReadPath::refuse_read(const RequestContext& context, const Error& error) {
@@ -168,7 +215,9 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   info.set_id(volume.id());
   info.set_name(volume.name());
   *info.mutable_identity() = get_identity(volume);
-  info.set_writer_change_count(access.describe_volume(volume.id()).writer_change_count());
+  info.set_writer_change_count(access.get_writer_change_count(volume.id(), credential_id));
+  info.set_has_single_writers(
+      supports_feature(replication_.get_pool_feature_level(), Feature::kSingleWriters));
   info.set_snapshot_unix_time(volume.snapshot_unix_time());
   info.set_snapshot_group_size(volume.snapshot_group_size());
   info.set_snapshot_group_id(volume.snapshot_group_id());
@@ -180,6 +229,7 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
                         !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
   if (credential_id == kAdministratorCredentialId) {
     *info.mutable_access() = access.describe_volume(volume.id());
+    add_protection_info(state_.get_catalog(), volume, info);
   } else if (auto own = access.describe_own_writers(volume.id(), credential_id);
              own.writers_size() > 0) {
     *info.mutable_access() = std::move(own);

@@ -4,8 +4,8 @@
 #include "pool/encryption/block_cipher.h"
 #include "pool/replication.h"
 #include "pool/requests/admission_result.h"
+#include "pool/requests/read_distributor.h"
 #include "pool/requests/reply_queue.h"
-#include "pool/requests/retry_guard.h"
 #include "pool/space/space_reporter.h"
 #include "pool/state/pool_state.h"
 
@@ -14,26 +14,27 @@ namespace pairstore {
 // Answers the requests that change nothing. Each sees the pool as it is when the request starts.
 class ReadPath {
  public:
-  ReadPath(std::string pool_name, PoolState& state, Store& store, const BlockCipher& cipher,
-           ReplyQueue& replies, const SpaceReporter& space, const Replication& replication,
-           RetryGuard& retries)
-      : pool_name_(std::move(pool_name)),
-        state_(state),
-        store_(store),
-        ciphers_(cipher.create_copies(1 + store.get_reader_count())),
-        replies_(replies),
-        space_(space),
-        replication_(replication),
-        retries_(retries) {}
+  struct Dependencies {
+    Clock& clock;
+    Epoch epoch;
+    std::optional<PoolKey> key;
+    PoolState& state;
+    Store& store;
+    ReplyQueue& replies;
+    const SpaceReporter& space;
+    const Replication& replication;
+    Callback<> on_journal_space;  // See ReadDistributor::Dependencies.
+  };
+
+  // Destroy it after the store has been closed.
+  explicit ReadPath(Dependencies dependencies);
 
   // For kRead, kMapAllocation and kQuery.
   AdmissionResult execute_request(const RequestContext& context, ByteSpan payload) {
     if (context.request.opcode == HostOpcode::kQuery) {
       handle_query(context, payload);
-    } else if (!retries_.try_record_read(context.request)) {
-      return AdmissionResult::kFlowMustWait;
     } else if (context.request.opcode == HostOpcode::kRead) {
-      handle_read(context);
+      handle_read(context, /*may_use_threads=*/true);
     } else {
       handle_map_allocation(context);
     }
@@ -42,9 +43,18 @@ class ReadPath {
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const {
     return store_.get_volume_used_bytes(volume_id);
   }
+  void handle_replication_progress() {
+    if (distributor_) distributor_->handle_replication_progress();
+  }
 
  private:
-  void handle_read(const RequestContext& context);
+  void handle_read(const RequestContext& context, bool may_use_threads);
+  // Unlike a thread, the loop can wait for a repair of the journal.
+  void read_on_loop(const RequestContext& context, VolumeId lineage_id);
+  // Starts a read again that has failed with kUnavailable. It can then see later records.
+  void repeat_read(const RequestContext& context) {
+    handle_read(context, /*may_use_threads=*/false);
+  }
   void handle_map_allocation(const RequestContext& context);
   void handle_query(const RequestContext& context, ByteSpan payload);
   // Returns the request's volume if its session, mapping and range are valid.
@@ -55,14 +65,13 @@ class ReadPath {
   void add_active_writers(Duration period, proto::QueryResult& result) const;
   Task<> send_allocation_map(RequestContext context);
 
-  std::string pool_name_;
   PoolState& state_;
   Store& store_;
-  std::vector<BlockCipher> ciphers_;  // See SectorRead::ciphers.
+  BlockCipher cipher_;
   ReplyQueue& replies_;
   const SpaceReporter& space_;
   const Replication& replication_;
-  RetryGuard& retries_;
+  std::optional<ReadDistributor> distributor_;  // If the store has readers.
   TaskSet map_tasks_;
 };
 

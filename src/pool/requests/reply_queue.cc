@@ -16,19 +16,36 @@ void ReplyQueue::send_after_commit(const RequestContext& context, Status status,
 
 void ReplyQueue::hold_read_reply(const std::shared_ptr<ReadReply>& reply,
                                  uint64_t required_offset) {
-  // Managers query idle pools too.
-  if (reply->context.request.opcode == HostOpcode::kRead) replication_.record_host_read();
+  const uint64_t check_id = request_ownership_check(reply->context.request, required_offset);
   if (required_offset <= replication_.get_committed_position().offset) {
     meet_condition(reply);
   } else {
-    record_probe("read.waits_for_commit");
     reads_by_required_offset_.emplace(required_offset, reply);
   }
-  if (is_mutation_enabled("read-ownership-check")) {
+  if (check_id == 0) {
     meet_condition(reply);
   } else {
-    reads_by_check_id_.emplace_back(replication_.request_ownership_check(), reply);
+    reads_by_check_id_.emplace_back(check_id, reply);
   }
+}
+
+uint64_t ReplyQueue::request_ownership_check(const HostRequest& request, uint64_t required_offset) {
+  // Managers query idle pools too.
+  if (request.opcode == HostOpcode::kRead) replication_.record_host_read();
+  if (kHasTestHooks && required_offset > replication_.get_committed_position().offset) {
+    record_probe("read.waits_for_commit");
+  }
+  return is_mutation_enabled("read-ownership-check") ? 0 : replication_.request_ownership_check();
+}
+
+ReplicationProgress ReplyQueue::get_progress() const {
+  const JournalPosition& committed = replication_.get_committed_position();
+  return {committed.offset, committed.lsn, replication_.get_confirmed_check_id()};
+}
+
+void ReplyQueue::record_thread_reply(const RequestContext& context) {
+  on_reply_(context);
+  sink_.record_thread_reply(context);
 }
 
 void ReplyQueue::set_read_result(const std::shared_ptr<ReadReply>& reply, Result<ByteSpan> result) {
@@ -82,7 +99,7 @@ void ReplyQueue::send_ready_replies() {
 
 void ReplyQueue::meet_condition(const std::shared_ptr<ReadReply>& reply) {
   if (--reply->unmet_condition_count > 0) return;
-  const SharedSend shared(reply->buffer.get_bytes(), reply, SharedSend::Release::kEventually);
+  const SharedSend shared(reply->buffer.get_bytes(), reply);
   send_immediate_reply(reply->context, reply->result);
 }
 

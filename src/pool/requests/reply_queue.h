@@ -26,6 +26,8 @@ struct RequestContext {
   // False if the memory budget has no room for a request that waits for its volume's limit. The
   // limit then yields, unless the request accepts deferral.
   bool can_wait_for_limit = true;
+  // The index among StoreReaders of the connection's thread, unless that is the pool's loop.
+  std::optional<uint8_t> thread_index;
   // Set by the Scheduler.
   RequestStage stage = RequestStage::kUnscheduled;
   TimePoint start_time;
@@ -46,19 +48,48 @@ inline BlockRange get_block_range(const HostRequest& request) {
       .block_count = divide_rounding_up(request.offset + request.length, kBlockSize) - first_block};
 }
 
+// The connections that one front-end thread has to a pool. It is called on that thread.
+class ThreadReplySink {
+ public:
+  virtual ~ThreadReplySink() = default;
+
+  // For a kRead that has succeeded. data is valid during the call. The connection may have closed,
+  // and the epoch may have ended.
+  virtual void send_read_reply(Epoch epoch, uint64_t connection_id, const HostRequest& request,
+                               ByteSpan data, Lsn committed_lsn) = 0;
+};
+
 class ReplySink {
  public:
   virtual ~ReplySink() = default;
 
-  // Called exactly once per request, unless the pool stops serving first.
+  // One of the next two is called exactly once per request, unless the pool stops serving first.
   virtual void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                           Lsn committed_lsn) = 0;
+  // A ThreadReplySink has got the reply.
+  virtual void record_thread_reply(const RequestContext& /*context*/) {}
+  // Returns null if the loop sends all replies. The result outlives the PoolServer.
+  virtual ThreadReplySink* find_thread_sink(size_t /*thread_index*/) { return nullptr; }
+};
+
+// What decides whether a read may be answered.
+struct ReplicationProgress {
+  uint64_t committed_offset = 0;
+  Lsn committed_lsn = 0;
+  uint64_t confirmed_check_id = 0;
+
+  bool operator==(const ReplicationProgress&) const = default;
 };
 
 // A reply that reveals the pool's state without having journaled anything.
 struct ReadReply {
   ReadReply(const RequestContext& request_context, size_t buffer_size)
       : context(request_context), buffer(buffer_size) {}
+
+  // For a kRead, whose buffer holds every block that it touches.
+  [[nodiscard]] ByteSpan get_requested_bytes() const {
+    return buffer.get_bytes().subspan(context.request.offset % kBlockSize, context.request.length);
+  }
 
   RequestContext context;
   UninitializedBytes buffer;
@@ -83,6 +114,15 @@ class ReplyQueue {
   // Calls hold_read_reply() and set_read_result(), with a copy of result.
   void send_read_reply(const RequestContext& context, Result<ByteSpan> result,
                        uint64_t required_offset);
+
+  // For a read that its connection's thread holds. It may reply once get_progress() has reached
+  // required_offset and the returned check ID. Then call record_thread_reply().
+  uint64_t request_ownership_check(const HostRequest& request, uint64_t required_offset);
+  [[nodiscard]] ReplicationProgress get_progress() const;
+  void record_thread_reply(const RequestContext& context);
+  ThreadReplySink* find_thread_sink(size_t thread_index) {
+    return sink_.find_thread_sink(thread_index);
+  }
 
   // For an error that reveals nothing about the pool's state, and that leaves no record.
   void send_immediate_reply(const RequestContext& context, const Result<ByteSpan>& result);

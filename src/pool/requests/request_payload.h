@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "pool/requests/prepared_write.h"
 
 namespace pairstore {
 
@@ -13,16 +14,23 @@ class RequestPayload {
   RequestPayload(ByteSpan bytes) : bytes_(bytes) {}  // NOLINT(*-explicit-*)
   // NOLINTNEXTLINE(*-explicit-*)
   RequestPayload(Bytes&& bytes) : owned_bytes_(std::move(bytes)), bytes_(owned_bytes_) {}
+  // NOLINTNEXTLINE(*-explicit-*)
+  RequestPayload(PreparedWrite&& write)
+      : prepared_write_(std::move(write)), bytes_(prepared_write_->get_ciphertext()) {}
   RequestPayload(RequestPayload&&) = default;
   RequestPayload& operator=(RequestPayload&&) = default;
   ~RequestPayload() = default;
 
+  // Returns ciphertext if there is a prepared write.
   [[nodiscard]] ByteSpan get_bytes() const { return bytes_; }
   [[nodiscard]] size_t size() const { return bytes_.size(); }
+  [[nodiscard]] const std::optional<PreparedWrite>& get_prepared_write() const {
+    return prepared_write_;
+  }
 
   // Makes the payload independent of the caller's buffer, and protects it with a checksum.
   void retain() {
-    if (checksum_) return;
+    if (std::exchange(is_retained_, true) || prepared_write_ || bytes_.empty()) return;
     checksum_ = compute_crc32c(bytes_);
     if (!owned_bytes_.empty()) return;
     owned_bytes_ = copy_bytes(bytes_);
@@ -30,13 +38,16 @@ class RequestPayload {
   }
   // False if the memory has changed since retain().
   [[nodiscard]] bool is_intact() const {
-    return !checksum_ || *checksum_ == compute_crc32c(bytes_);
+    if (!is_retained_ || bytes_.empty()) return true;
+    return prepared_write_ ? prepared_write_->is_intact() : checksum_ == compute_crc32c(bytes_);
   }
 
  private:
   Bytes owned_bytes_;
+  std::optional<PreparedWrite> prepared_write_;
   ByteSpan bytes_;
-  std::optional<uint32_t> checksum_;
+  uint32_t checksum_ = 0;
+  bool is_retained_ = false;
 };
 
 }  // namespace pairstore

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <utility>
 
 #include "base/types.h"
@@ -12,7 +13,8 @@ namespace pairstore {
 
 // Limits the bytes in flight to those that completed in the last 100 to 200 ms, so it binds only on
 // slow disks. Beyond taper_size it admits a quarter of them: what is in flight when the disks' rate
-// drops completes at the new rate, ahead of every later request.
+// drops completes at the new rate, ahead of every later request. During the first 100 ms of an
+// epoch it extrapolates, so that it opens for the backlog of a takeover after one round trip.
 class ThroughputWindow {
  public:
   explicit ThroughputWindow(uint64_t min_size, uint64_t taper_size = UINT64_MAX)
@@ -20,12 +22,16 @@ class ThroughputWindow {
 
   // With may_exceed, a request runs beside the large one that has filled the window.
   [[nodiscard]] bool is_full(TimePoint now, bool may_exceed) const {
-    const uint64_t recent_bytes = get_recent_bytes(now);
+    if (in_flight_bytes_ < min_size_) return false;
+    const uint64_t recent_bytes = std::max(get_recent_bytes(now), extrapolate_bytes(now));
     const uint64_t size =
         std::clamp(recent_bytes, min_size_, std::max(taper_size_, recent_bytes / 4));
     return in_flight_bytes_ >= size + (may_exceed ? kMaxExcessBytes : 0);
   }
-  void add_request(uint64_t size_bytes) { in_flight_bytes_ += size_bytes; }
+  void add_request(uint64_t size_bytes, TimePoint now) {
+    if (!first_request_time_) first_request_time_ = now;
+    in_flight_bytes_ += size_bytes;
+  }
   void remove_request(uint64_t size_bytes) { in_flight_bytes_ -= size_bytes; }
   void remove_all_requests() { in_flight_bytes_ = 0; }
   void record_completion(uint64_t size_bytes, TimePoint now) {
@@ -47,9 +53,18 @@ class ThroughputWindow {
     return age < 2 * kPeriod ? current_bytes_ : 0;
   }
 
+  // Returns the bytes that the first period will complete at its rate so far, or 0 after it. A few
+  // small requests can be fast on slow disks too, so they do not count.
+  [[nodiscard]] uint64_t extrapolate_bytes(TimePoint now) const {
+    const Duration age = now - first_request_time_.value_or(now);
+    if (age <= Duration::zero() || age >= kPeriod || current_bytes_ < min_size_ / 4) return 0;
+    return current_bytes_ * static_cast<uint64_t>(kPeriod / age);
+  }
+
   uint64_t min_size_;
   uint64_t taper_size_;  // At least min_size_.
   uint64_t in_flight_bytes_ = 0;
+  std::optional<TimePoint> first_request_time_;
   TimePoint period_start_time_;
   uint64_t current_bytes_ = 0;
   uint64_t previous_bytes_ = 0;

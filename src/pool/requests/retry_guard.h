@@ -1,13 +1,15 @@
 #pragma once
 
 #include "pool/encryption/block_cipher.h"
-#include "pool/requests/host_sessions.h"
+#include "pool/journal_writer.h"
+#include "pool/requests/reply_queue.h"
 
 namespace pairstore {
 
-// Keeps a stock host's retry from being applied a second time where that would be visible. Such a
+// Keeps the retry of a stock host's kCompareAndWrite from being executed a second time. Such a
 // request has no ID, so a new one that equals an entry of the ComparisonHistory looks the same. It
-// waits for evidence that makes one answer correct for both.
+// waits for the proof that the original's status was delivered. The retry of any other write is
+// applied again.
 class RetryGuard {
  public:
   // Counted from the arrival of the request. With a takeover, it stays below the pause limit.
@@ -15,19 +17,11 @@ class RetryGuard {
   // An upper bound for an entry's record, with its result and a boundary.
   static constexpr uint64_t kMaxRecordBytes = kKiB;
 
-  enum class Verdict : uint8_t {
-    kExecute,
-    kWait,
-    // A write has replaced the whole range since the request arrived. A retry needs no effect, and
-    // a new request takes effect just before that write.
-    kAcknowledge,
-    kRefuse,
-  };
+  enum class Verdict : uint8_t { kExecute, kWait, kRefuse };
 
   struct Dependencies {
     Clock& clock;
     const PoolState& state;
-    const HostSessions& sessions;
     JournalWriter& writer;
     BlockCipher& cipher;
     Callback<> on_change;  // A request that had to wait may be able to proceed.
@@ -42,7 +36,7 @@ class RetryGuard {
                                                           uint64_t sequence_number,
                                                           const Volume& volume,
                                                           ByteSpan payload) const;
-  // For kWait, on_change will be called. A kCompareAndWrite that gets kExecute must still be
+  // For kWait, on_change will be called. A request that gets kExecute must still be
   // refused if it miscompares and may_be_retry().
   [[nodiscard]] Verdict check_request(const RequestContext& context,
                                       const proto::AppliedComparison& comparison);
@@ -55,10 +49,6 @@ class RetryGuard {
   // replaces its original's entry too, because its reply can be lost as well.
   void append_entry(const RequestContext& context, proto::AppliedComparison comparison,
                     bool is_applied);
-  // Call for each block change that has been applied.
-  void record_write(const HostRequest& request);
-  // Call before the request reads its range. Returns false if the read must wait.
-  [[nodiscard]] bool try_record_read(const HostRequest& request);
 
   // The host may retry the requests that connection_id has sent so far.
   void record_cancellation(uint64_t connection_id);
@@ -68,23 +58,15 @@ class RetryGuard {
   void handle_delivery();
 
  private:
-  // What this epoch knows about an entry of the ComparisonHistory.
-  struct LocalEntry {
-    // Of the request, while the host will get its status there.
-    std::optional<uint64_t> connection_id;
-    // Of the last write that replaced the whole range.
-    TimePoint replacement_time = TimePoint::min();
-  };
-
   // Returns the entry of which the request may be the retry, or null.
   [[nodiscard]] const proto::AppliedComparison* find_original(
       const RequestContext& context, const proto::AppliedComparison& comparison) const;
-  LocalEntry& get_local_entry(const proto::AppliedComparison& comparison);
 
   Dependencies dependencies_;
   const ComparisonHistory& history_;
-  absl::btree_map<SessionRequestId, LocalEntry> local_entries_;
-  size_t pruning_threshold_ = ComparisonHistory::kMaxCountPerHost;  // For local_entries_.
+  // The connection of each entry's request, while the host will get its status there.
+  absl::btree_map<SessionRequestId, uint64_t> connection_ids_;
+  size_t pruning_threshold_ = ComparisonHistory::kMaxCountPerHost;  // For connection_ids_.
   std::unique_ptr<Timer> timer_;  // Pending while a request may be waiting.
   TimePoint timer_expiry_time_;
 };

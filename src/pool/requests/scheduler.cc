@@ -224,7 +224,7 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   // 4. Journal space, pool space and the limit on generations. The reply can precede the return.
   context.stage = is_heavy ? RequestStage::kInLatencyWindow : RequestStage::kStarted;
   context.start_time = std::max(now, resource.window_start_time);
-  resource.throughput_window.add_request(get_record_size(cost.transferred_bytes));
+  resource.throughput_window.add_request(get_record_size(cost.transferred_bytes), now);
   if (is_heavy) {
     latency_window.add_request(cost.work);
   } else {
@@ -291,7 +291,7 @@ AdmissionResult Scheduler::execute_request(const QueuedRequest& request, const R
   const uint64_t allocation_bytes = dependencies_.state.get_allocation_bytes();
   const JournalRing& ring = dependencies_.state.get_ring();
   const uint64_t head_offset = ring.get_head().offset;
-  const AdmissionResult result = dependencies_.write_path.try_execute(context, payload);
+  const AdmissionResult result = dependencies_.write_path.try_execute(context, request.payload);
   if (result != AdmissionResult::kAdmitted) return result;
   // The record of a refusal has no payload.
   const uint64_t record_size =

@@ -34,9 +34,32 @@ WritePath::WritePath(const Dependencies& dependencies)
       cipher_(dependencies.cipher),
       replies_(dependencies.replies),
       exports_(dependencies.exports),
+      protection_(dependencies.protection),
       comparisons_(dependencies.comparisons),
       retries_(dependencies.retries),
-      persistent_reservations_(dependencies.persistent_reservations) {}
+      persistent_reservations_(dependencies.persistent_reservations),
+      parameters_{.epoch = dependencies.epoch, .key = dependencies.key} {}
+
+const std::shared_ptr<const WriteParameters>& WritePath::get_write_parameters() {
+  if (!published_parameters_ || parameters_.algorithm != ring_.get_sector_checksum()) {
+    parameters_.algorithm = ring_.get_sector_checksum();
+    published_parameters_ = std::make_shared<const WriteParameters>(parameters_);
+  }
+  return published_parameters_;
+}
+
+void WritePath::publish_lineage(const Volume& volume) {
+  if (parameters_.get_format(volume.id()).lineage_id == volume.lineage_id()) return;
+  // Deleted volumes are pruned before the table grows.
+  if (parameters_.lineage_ids.size() >= lineage_pruning_threshold_) {
+    absl::erase_if(parameters_.lineage_ids, [this](const auto& entry) {
+      return state_.get_catalog().find_by_id(entry.first) == nullptr;
+    });
+    lineage_pruning_threshold_ = 2 * (parameters_.lineage_ids.size() + 1);
+  }
+  parameters_.lineage_ids[volume.id()] = volume.lineage_id();
+  published_parameters_.reset();
+}
 
 bool WritePath::try_answer_without_record(const RequestContext& context) {
   const HostRequest& request = context.request;
@@ -64,10 +87,19 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
   return true;
 }
 
-AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
+AdmissionResult WritePath::try_execute(const RequestContext& context,
+                                       const RequestPayload& request_payload) {
   const HostOpcode opcode = context.request.opcode;
+  const ByteSpan payload = request_payload.get_bytes();
+  if (const auto& prepared = request_payload.get_prepared_write();
+      prepared && prepared->get_format().epoch != parameters_.epoch) {
+    replies_.send_immediate_reply(
+        context, make_error(ErrorCode::kUnavailable, "request {} arrived in epoch {}; resend it",
+                            context.request.sequence_number, prepared->get_format().epoch));
+    return AdmissionResult::kAdmitted;
+  }
   if (!has_journal_space(context, payload) ||
-      (sessions_.begin_strict_fences() && !has_journal_space(context, payload))) {
+      (sessions_.begin_writer_rules() && !has_journal_space(context, payload))) {
     record_probe("write.journal_full");
     return AdmissionResult::kPoolMustWait;
   }
@@ -84,10 +116,12 @@ AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan p
     return AdmissionResult::kPoolMustWait;
   }
   return opcode == HostOpcode::kCommand ? try_execute_command(context, payload)
-                                        : try_execute_write(context, payload);
+                                        : try_execute_write(context, request_payload);
 }
 
-AdmissionResult WritePath::try_execute_write(const RequestContext& context, ByteSpan payload) {
+AdmissionResult WritePath::try_execute_write(const RequestContext& context,
+                                             const RequestPayload& request_payload) {
+  const ByteSpan payload = request_payload.get_bytes();
   // 1. Check the persistent reservation, the writer, the range and the pool's space.
   const HostRequest& request = context.request;
   if (const Status status = persistent_reservations_.check_write(context); !status) {
@@ -120,7 +154,6 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
   }
   if (volume && request.opcode == HostOpcode::kCompareAndWrite) {
     if (const auto result = compare_range(context, **volume, payload, comparison)) return *result;
-    payload = payload.last(request.length);
   }
   const auto space = volume ? space_.try_allocate(header) : forward_error(volume);
   if (!space) {
@@ -135,22 +168,43 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
   exports_.record_write(request);
 
   // 2. Append the record. It is sent to the partner at the end of this event loop iteration.
-  Status status = writer_.append_record(header, [&](MutableByteSpan ciphertext) {
-    cipher_.encrypt_sectors((*volume)->lineage_id(), request.offset, payload, ciphertext);
-  });
-  if (status) retries_.record_write(request);
+  Status status = append_write(header, **volume, request_payload);
 
   // 3. Acknowledge the write once its record is in both journals, or in the disk log.
   acknowledge_after_commit(context, std::move(status));
+  writer_.finish_request();
   return AdmissionResult::kAdmitted;
+}
+
+Status WritePath::append_write(const RecordHeader& header, const Volume& volume,
+                               const RequestPayload& request_payload) {
+  const std::optional<PreparedWrite>& prepared = request_payload.get_prepared_write();
+  const PreparedWrite::Format format{parameters_.epoch, volume.lineage_id(),
+                                     ring_.get_sector_checksum()};
+  if (prepared && prepared->get_format() == format) {
+    record_probe("write.prepared");
+    return writer_.append_record(
+        header,
+        [&](MutableByteSpan destination) { copy_into(destination, prepared->get_ciphertext()); },
+        prepared->get_sector_checksums());
+  }
+  Bytes decrypted;
+  if (prepared) {
+    record_probe("write.prepared_again");
+    decrypted = prepared->decrypt_data(cipher_, header.volume_offset);
+    publish_lineage(volume);
+  }
+  // The new data of a kCompareAndWrite follows its expected data.
+  const ByteSpan plaintext =
+      prepared ? decrypted : request_payload.get_bytes().last(header.get_payload_size());
+  return writer_.append_record(header, [&](MutableByteSpan ciphertext) {
+    cipher_.encrypt_sectors(volume.lineage_id(), header.volume_offset, plaintext, ciphertext);
+  });
 }
 
 std::optional<AdmissionResult> WritePath::compare_range(
     const RequestContext& context, const Volume& volume, ByteSpan payload,
     const std::optional<proto::AppliedComparison>& comparison) {
-  if (!retries_.try_record_read(context.request) || !has_journal_space(context, payload)) {
-    return AdmissionResult::kPoolMustWait;
-  }
   auto outcome = comparisons_.compare_range(context, volume, payload.first(context.request.length));
   if (!outcome) return AdmissionResult::kFlowMustWait;
   if (*outcome && !**outcome) return std::nullopt;
@@ -172,10 +226,6 @@ std::optional<AdmissionResult> WritePath::check_retry(const RequestContext& cont
       return std::nullopt;
     case RetryGuard::Verdict::kWait:
       return AdmissionResult::kFlowMustWait;
-    case RetryGuard::Verdict::kAcknowledge:
-      retries_.append_entry(context, comparison, /*is_applied=*/false);
-      acknowledge_after_commit(context, {});
-      break;
     case RetryGuard::Verdict::kRefuse:
       refuse_retry(context, comparison);
       break;
@@ -205,6 +255,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   Status status = AccessControl::check_command(context.credential_id, *host_command);
   if (status) status = check_feature_level(*host_command);
   if (status) status = exports_.check_command(*host_command);
+  if (status) status = protection_.check_command(*host_command);
   if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
   if (status && !writer_.has_generation_for(*host_command)) {
     record_probe("command.waits_for_generation");
@@ -222,6 +273,9 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
     return AdmissionResult::kAdmitted;
   }
   if (*space != AdmissionResult::kAdmitted) return *space;
+  if (!protection_.try_purge_for_entries(*host_command) || !has_journal_space(context, payload)) {
+    return AdmissionResult::kFlowMustWait;
+  }
   if (const auto& attach = host_command->access().attach_volume();
       host_command->access().has_attach_volume() && !attach.is_forced() &&
       !attach.is_resumption()) {
@@ -232,26 +286,28 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   update_max_entry_count();
   proto::JournalCommand command;
   *command.mutable_host_command() = *host_command;
+  protection_.stamp_command(command);
   status = writer_.append_command(make_record_header(state_, context.request, RecordType::kCommand),
                                   command);
   if (status && !change.empty()) audit_change(context, std::move(change));
   if (status) exports_.record_command(*host_command, context.request.client_id);
   if (status) space_.record_command(*host_command);
+  if (status) protection_.record_command(*host_command);
   acknowledge_after_commit(context, status);
   return AdmissionResult::kAdmitted;
 }
 
 Status WritePath::check_feature_level(const proto::Command& command) const {
-  if (!command.has_delete_snapshot() || writer_.has_feature_level(kThirdFeatureLevel)) return {};
+  if (!command.has_delete_snapshot() || writer_.has_feature(Feature::kSnapshotGroups)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "pool {} deletes several snapshots at once only from feature level {}; upgrade "
                     "both of its controllers",
-                    pool_.get_pool().name, kThirdFeatureLevel);
+                    pool_.get_pool().name, get_required_level(Feature::kSnapshotGroups));
 }
 
 void WritePath::update_max_entry_count() {
   const size_t max_entry_count = compute_max_entry_count(pool_.get_pool().capacity_bytes);
-  if (!writer_.has_feature_level(kThirdFeatureLevel) ||
+  if (!writer_.has_feature(Feature::kLargeCatalog) ||
       state_.get_catalog().get_max_entry_count() == max_entry_count)
     return;
   proto::JournalCommand command;
@@ -278,7 +334,8 @@ bool WritePath::is_for_deletion(const RequestContext& context, ByteSpan payload)
   if (context.request.opcode == HostOpcode::kOpenSession) return true;
   if (context.request.opcode != HostOpcode::kCommand) return false;
   const auto command = parse_message<proto::Command>(payload);
-  return command && (command->has_delete_volume() || command->has_delete_snapshot());
+  return command && (command->has_delete_volume() || command->has_delete_snapshot() ||
+                     command->protection().has_purge_volumes());
 }
 
 bool WritePath::has_journal_space(const RequestContext& context, ByteSpan payload) const {

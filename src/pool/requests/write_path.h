@@ -2,9 +2,11 @@
 
 #include "pool/encryption/block_cipher.h"
 #include "pool/moves/export_tracker.h"
+#include "pool/protection/protection_service.h"
 #include "pool/requests/comparison_table.h"
 #include "pool/requests/persistent_reservation_handler.h"
 #include "pool/requests/retry_guard.h"
+#include "pool/requests/write_preparer.h"
 #include "pool/requests/writer_arbiter.h"
 #include "pool/space/space_account.h"
 
@@ -16,6 +18,8 @@ class WritePath {
  public:
   struct Dependencies {
     PoolLocator pool;
+    Epoch epoch;
+    std::optional<PoolKey> key;
     PoolState& state;
     HostSessions& sessions;
     WriterArbiter& arbiter;
@@ -24,6 +28,7 @@ class WritePath {
     BlockCipher& cipher;
     ReplyQueue& replies;
     ExportTracker& exports;
+    ProtectionService& protection;
     ComparisonTable& comparisons;
     RetryGuard& retries;
     PersistentReservationHandler& persistent_reservations;
@@ -38,7 +43,10 @@ class WritePath {
   // returned false. A refused request counts as admitted. If the request must wait, the caller
   // retries after the next checkpoint, lookup of the SpaceAccount or change of the ComparisonTable
   // or RetryGuard.
-  AdmissionResult try_execute(const RequestContext& context, ByteSpan payload);
+  AdmissionResult try_execute(const RequestContext& context, const RequestPayload& request_payload);
+
+  // See PoolServer.
+  const std::shared_ptr<const WriteParameters>& get_write_parameters();
 
   // True for a deletion, and for an administrator's session, which may be about to send one.
   [[nodiscard]] static bool is_for_deletion(const RequestContext& context, ByteSpan payload);
@@ -47,7 +55,13 @@ class WritePath {
 
  private:
   // For the opcodes of is_block_change().
-  AdmissionResult try_execute_write(const RequestContext& context, ByteSpan payload);
+  AdmissionResult try_execute_write(const RequestContext& context,
+                                    const RequestPayload& request_payload);
+  // Appends the record of a block change.
+  Status append_write(const RecordHeader& header, const Volume& volume,
+                      const RequestPayload& request_payload);
+  // Lets the next get_write_parameters() name the volume's lineage.
+  void publish_lineage(const Volume& volume);
   // Returns a result unless the range of the kCompareAndWrite has expected_data.
   std::optional<AdmissionResult> compare_range(
       const RequestContext& context, const Volume& volume, ByteSpan payload,
@@ -80,9 +94,13 @@ class WritePath {
   BlockCipher& cipher_;
   ReplyQueue& replies_;
   ExportTracker& exports_;
+  ProtectionService& protection_;
   ComparisonTable& comparisons_;
   RetryGuard& retries_;
   PersistentReservationHandler& persistent_reservations_;
+  WriteParameters parameters_;
+  std::shared_ptr<const WriteParameters> published_parameters_;  // Null after a change.
+  size_t lineage_pruning_threshold_ = 0;
   uint64_t duplicate_count_ = 0;
 };
 

@@ -54,7 +54,7 @@ Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_
   const auto activation = activation_times_.find(volume_id);
   const TimePoint activation_time =
       activation == activation_times_.end() ? TimePoint() : activation->second;
-  const TimePoint last_activity = find_last_activity(volume_id, holders);
+  const TimePoint last_activity = find_last_activity(volume_id, session, holders);
   const Duration timeout = get_replacement_timeout();
   if (sessions_.get_session_time() - std::max(last_activity, activation_time) > timeout) {
     logger_.log_warning(
@@ -70,10 +70,11 @@ Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_
     report_refusal(*volume, session);
     return false;
   }
-  return make_error(ErrorCode::kClaimPending,
-                    "volume '{}' is held by {}, which may be an earlier boot of this machine; try "
-                    "again once that has been unreachable for {}",
-                    volume->name(), format_scope_name(holders.front()), format_duration(timeout));
+  return make_error(
+      ErrorCode::kClaimPending,
+      "volume '{}' is held by {}, which may be an earlier boot or process of this machine; try "
+      "again once that has been unreachable for {}",
+      volume->name(), format_scope_name(holders.front()), format_duration(timeout));
 }
 
 bool WriterArbiter::try_release_claim(const Volume& volume, const WriterSession& session) {
@@ -154,7 +155,7 @@ void WriterArbiter::record_ending_sessions(const proto::Command& command, Client
 }
 
 void WriterArbiter::record_peer_address(ClientId client_id, std::string_view peer_address) {
-  if (!writer_.has_feature_level(kThirdFeatureLevel) ||
+  if (!writer_.has_feature(Feature::kTypedWriters) ||
       !state_.get_sessions().check_session(client_id) || sessions_.is_paused() ||
       !writer_.has_space(0)) {
     return;
@@ -177,15 +178,18 @@ Duration WriterArbiter::get_replacement_timeout() const {
   return kHostTimeoutsBeforeBootReplacement * pool_.get_settings().detection.host_timeout;
 }
 
-TimePoint WriterArbiter::find_last_activity(VolumeId volume_id,
+TimePoint WriterArbiter::find_last_activity(VolumeId volume_id, const WriterSession& successor,
                                             std::span<const WriterIdentity> holders) const {
   const auto ended = ended_session_activity_.find(volume_id);
   TimePoint time = ended == ended_session_activity_.end() ? TimePoint() : ended->second;
+  // The other sessions of a rival's boot, such as the successor, do not show that it runs.
+  const bool are_rivals = !access_.get_claims().list_rivals(volume_id, successor).empty();
   for (const WriterIdentity& holder : holders) {
     const VolumeClaim::Writer& entry = access_.get_claims().get_claim(volume_id).writers.at(holder);
     for (const auto& [client_id, session] : access_.get_writer_sessions().get_sessions()) {
       if (entry.client_ids.contains(client_id) ||
-          (holder.boot_id != 0 && holder.get_boot_scope().contains(session.identity))) {
+          (holder.boot_id != 0 && (holder.is_stock() || !are_rivals) &&
+           holder.get_boot_scope().contains(session.identity))) {
         time = std::max(time, state_.get_sessions().get_last_activity(client_id));
       }
     }
@@ -197,6 +201,9 @@ void WriterArbiter::report_refusal(const Volume& volume, const WriterSession& se
   const WriterClaims& claims = access_.get_claims();
   const WriterIdentity* holder =
       claims.get_claim(volume.id()).find_other_holder(claims.get_rules(), session);
+  const std::vector<WriterIdentity> rivals = claims.list_rivals(volume.id(), session);
+  if (!rivals.empty() && !claims.has_writer(volume.id(), session.identity))
+    holder = &rivals.front();
   if (holder == nullptr) return;
   const TimePoint now = sessions_.get_session_time();
   std::erase_if(refusal_event_times_,

@@ -16,10 +16,10 @@ class WriterArbiter {
   WriterArbiter(PoolLocator pool, const PoolState& state, const HostSessions& sessions,
                 JournalWriter& writer, const Logger& logger);
 
-  // For an open session that asks to write the volume. If other boots of its machine hold the claim
-  // and are unreachable, journals their replacement and returns true. Fails with kClaimPending
-  // while it is unknown whether they run. Records an event if another writer excludes the session.
-  // Requires journal space for a small record.
+  // For an open session that asks to write the volume. If other boots of its machine, or its
+  // rivals, hold the claim and are unreachable, journals their replacement and returns true. Fails
+  // with kClaimPending while it is unknown whether they run. Records an event if another writer
+  // excludes the session. Requires journal space for a small record.
   Result<bool> arbitrate_claim(ClientId client_id, VolumeId volume_id);
   // Call before the command is journaled. Keeps the activity times of the sessions that it ends,
   // and of the writers that it imports. Journals the sessions that a detaching client supersedes.
@@ -31,7 +31,7 @@ class WriterArbiter {
  private:
   [[nodiscard]] Duration get_replacement_timeout() const;
   // Not earlier than the time at which this owner began to serve.
-  [[nodiscard]] TimePoint find_last_activity(VolumeId volume_id,
+  [[nodiscard]] TimePoint find_last_activity(VolumeId volume_id, const WriterSession& successor,
                                              std::span<const WriterIdentity> holders) const;
   // Returns true if it has released a claim that only superseded, unreachable sessions held.
   bool try_release_claim(const Volume& volume, const WriterSession& session);

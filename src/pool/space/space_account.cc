@@ -46,8 +46,10 @@ BlockRange get_write_blocks(const RecordHeader& header) {
 
 uint64_t get_allocated_size(uint64_t size_bytes) { return align_up(size_bytes, kBlockSize); }
 
+// A replica's reservation is suspended until its promotion, because no host writes it.
 bool is_reserved(const Volume* volume) {
-  return volume != nullptr && volume->limits().is_reserved() && !is_snapshot_name(volume->name());
+  return volume != nullptr && volume->limits().is_reserved() && !is_snapshot_name(volume->name()) &&
+         volume->protection().replication().role() == proto::ReplicationMembership::SOURCE;
 }
 
 // An invalid size is left for the command to refuse.
@@ -65,6 +67,7 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
       writer_(dependencies.writer),
       store_(dependencies.store),
       checkpointer_(dependencies.checkpointer),
+      purger_(dependencies.purger),
       on_lookup_(std::move(dependencies.on_lookup)),
       resolver_(state_, store_, [this] { on_lookup_(); }),
       shared_space_(dependencies.clock, store_,
@@ -201,12 +204,22 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
       *added_bytes <= free_bytes && state_.get_ring().get_tail().offset < blocked_offset;
   if (may_fit || (*added_bytes <= capacity_bytes_ && may_journal_free_space(blocked_offset)) ||
       release_snapshots_for_command(command, *added_bytes + growth_bytes - free_bytes) ||
-      shared_space_.request_urgent_measurement()) {
+      shared_space_.request_urgent_measurement() ||
+      // An undeletion must not cost another deleted volume, or its own. Nor must a command that
+      // may be refused after the purge.
+      (*added_bytes > free_bytes && *added_bytes <= capacity_bytes_ && !command.has_protection() &&
+       purge_deleted_volumes(*added_bytes - free_bytes, purger_.count_private_bytes()))) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
   }
   blocked_offsets_.erase(flow_id);
   record_probe("space.promise_refused");
+  if (command.has_protection()) {
+    return make_error(ErrorCode::kNoSpace,
+                      "pool {} has {} free, and the volume's reservation needs {}; free space, or "
+                      "undelete it with --no-reserve",
+                      pool_.name, format_size(free_bytes), format_size(*added_bytes));
+  }
   return make_error(ErrorCode::kNoSpace,
                     "pool {} has {} free, and this would reserve {} more; {}delete volumes or "
                     "snapshots, or end a reservation with 'pairstore volume reserve NAME --off'{}",
@@ -265,6 +278,9 @@ void SpaceAccount::update_promises() {
   const uint64_t used_bytes = store_.get_used_bytes();
   const bool has_freed_space = std::exchange(used_bytes_, used_bytes) > used_bytes;
   if (has_freed_space || !store_.is_reclaiming()) reclaim_wait_start_.reset();
+  if (has_freed_space && clock_.get_time() < purge_wait_end_) {
+    purge_wait_end_ = clock_.get_time() + kMaxReclaimWait;
+  }
   const VolumeCatalog& catalog = state_.get_catalog();
   const uint64_t metadata_version = state_.get_metadata_version();
   if (std::exchange(metadata_version_, metadata_version) != metadata_version) {
@@ -352,9 +368,13 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool
   const TimePoint now = clock_.get_time();
   if (!reclaim_wait_start_ && store_.is_reclaiming()) reclaim_wait_start_ = now;
   const bool awaits_reclaim = reclaim_wait_start_ && now - *reclaim_wait_start_ < kMaxReclaimWait;
+  // Another cluster's update gets only space that is free.
+  const bool may_release =
+      !state_.get_catalog().find_by_id(flow_id.first)->protection().has_staging();
   if ((may_fit && state_.get_ring().get_tail().offset < blocked_offset) ||
-      release_move_snapshots(/*missing_bytes=*/1) || may_journal_free_space(blocked_offset) ||
-      awaits_reclaim || shared_space_.request_urgent_measurement()) {
+      (may_release && release_move_snapshots(/*missing_bytes=*/1)) ||
+      may_journal_free_space(blocked_offset) || awaits_reclaim ||
+      shared_space_.request_urgent_measurement() || (may_release && release_retained_data())) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
   }
@@ -387,7 +407,7 @@ uint64_t SpaceAccount::block_flow(FlowId flow_id) {
 }
 
 bool SpaceAccount::release_move_snapshots(uint64_t missing_bytes) {
-  if (!writer_.has_feature_level(kThirdFeatureLevel)) return false;
+  if (!writer_.has_feature(Feature::kPagedMoves)) return false;
   std::vector<uint64_t> move_ids;
   uint64_t max_gained_bytes = 0;
   for (const proto::MoveExport& move : state_.get_exports().get_exports()) {
@@ -411,11 +431,45 @@ bool SpaceAccount::release_snapshots_for_command(const proto::Command& command,
                                                  uint64_t missing_bytes) {
   const proto::MoveCommand& move = command.move();
   if (!move.has_start_round()) return release_move_snapshots(missing_bytes);
-  if (!writer_.has_feature_level(kThirdFeatureLevel) ||
+  if (!writer_.has_feature(Feature::kPagedMoves) ||
       move.protocol_version() < kLiveCopyProtocolVersion) {
     return false;
   }
   append_release(move.move_id());
+  return true;
+}
+
+bool SpaceAccount::release_retained_data() {
+  const VolumeCatalog& catalog = state_.get_catalog();
+  const ProtectionIndex& index = catalog.get_protection_index();
+  // A release is recent while the store still frees its space, which may be enough.
+  if (store_.is_reclaiming() && clock_.get_time() < purge_wait_end_) return true;
+  for (const auto& [name, staging_ids] : index.get_updates()) {
+    const auto has_data = [this](VolumeId id) {
+      return store_.get_volume_private_bytes(id, {}) > 0;
+    };
+    if (std::ranges::any_of(staging_ids, has_data)) return append_replication_release(name);
+  }
+  if (purge_deleted_volumes(/*missing_bytes=*/1, purger_.count_purgeable_bytes())) return true;
+  for (const auto& [name, snapshot_ids] : index.get_points()) {
+    const auto replication = describe_replication(catalog, state_.get_access(), name);
+    if (replication && can_release_points(*replication, state_.get_exports())) {
+      return append_replication_release(name);
+    }
+  }
+  return false;
+}
+
+bool SpaceAccount::append_replication_release(const std::string& name) {
+  if (!writer_.has_space(0)) return true;
+  record_probe("replication.space_released");
+  proto::JournalCommand command;
+  auto& release = *command.mutable_host_command()->mutable_protection()->mutable_replication();
+  release.set_name(name);
+  release.mutable_release_points();
+  if (!writer_.append_command({}, command)) return false;
+  await_appended_records();
+  purge_wait_end_ = clock_.get_time() + kMaxReclaimWait;
   return true;
 }
 
@@ -425,6 +479,21 @@ void SpaceAccount::append_release(uint64_t move_id) {
   move.set_move_id(move_id);
   move.mutable_release_snapshots();
   PAIRSTORE_CHECK(writer_.append_command({}, command));
+  await_appended_records();
+}
+
+bool SpaceAccount::purge_deleted_volumes(uint64_t missing_bytes, uint64_t purgeable_bytes) {
+  // A purge is recent while the store still frees its space, which may be enough.
+  if (store_.is_reclaiming() && clock_.get_time() < purge_wait_end_) return true;
+  if (purgeable_bytes < missing_bytes) return false;
+  if (purger_.try_purge_for_space(missing_bytes)) {
+    await_appended_records();
+    purge_wait_end_ = clock_.get_time() + kMaxReclaimWait;
+  }
+  return true;
+}
+
+void SpaceAccount::await_appended_records() {
   update_promises();
   // The waiting requests may fit once this record is checkpointed.
   for (auto& [flow_id, offset] : blocked_offsets_) offset = state_.get_ring().get_head().offset;
@@ -523,6 +592,12 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
     const Volume* volume = catalog.find_by_name(command.resize_volume().name());
     if (!is_reserved(volume)) return std::nullopt;
     return find_size_increase(volume->size_bytes(), command.resize_volume().size_bytes());
+  }
+  if (const Volume* volume = catalog.find_undeleted_volume(command)) {
+    if (!is_reserved(volume) || command.protection().undelete_volume().ends_reservation()) {
+      return std::nullopt;
+    }
+    return get_allocated_size(volume->size_bytes()) - get_reusable_bytes(*volume);
   }
   if (command.has_restore_snapshot()) return find_promise_of_restore(command.restore_snapshot());
   if (command.move().has_reserve_space()) {

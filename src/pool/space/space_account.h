@@ -3,6 +3,7 @@
 #include <set>
 
 #include "pool/checkpointer.h"
+#include "pool/protection/volume_purger.h"
 #include "pool/requests/admission_result.h"
 #include "pool/space/shared_space_meter.h"
 #include "pool/space/sharing_resolver.h"
@@ -24,8 +25,9 @@ namespace pairstore {
 //
 // A request that may lack space waits, with only its own flow, for the checkpoint of the records
 // before it. Meanwhile the growth of every write is measured, so that the answer is final then.
-// The temporary snapshots of moves are released before any request is refused. None is refused
-// while StoreUsage::is_recount_pending.
+// The temporary snapshots of moves, and then deleted volumes, are released before any request is
+// refused, and what replications hold before any write. None is refused while
+// StoreUsage::is_recount_pending.
 //
 // It stores nothing. A new owner counts each record of the journal as growth until its checkpoint.
 class SpaceAccount {
@@ -37,6 +39,7 @@ class SpaceAccount {
     JournalWriter& writer;
     Store& store;
     Checkpointer& checkpointer;
+    VolumePurger& purger;
     Callback<> on_lookup;  // A volume that had to wait may now proceed.
   };
 
@@ -61,6 +64,8 @@ class SpaceAccount {
   // As of the last checkpoint.
   [[nodiscard]] uint64_t get_promised_bytes() const;
   [[nodiscard]] uint64_t get_free_bytes() const;
+  // See VolumePurger.
+  [[nodiscard]] uint64_t count_purgeable_bytes() const { return purger_.count_purgeable_bytes(); }
   [[nodiscard]] uint64_t get_refused_write_count() const { return refused_write_count_; }
 
  private:
@@ -87,7 +92,14 @@ class SpaceAccount {
   // Both return false, and release nothing, if that cannot gain missing_bytes.
   bool release_move_snapshots(uint64_t missing_bytes);
   bool release_snapshots_for_command(const proto::Command& command, uint64_t missing_bytes);
+  // For a write. Gives up the first that exists of: a replica's unfinished update, deleted volumes,
+  // and the recovery points of a source. Returns false if there is none.
+  bool release_retained_data();
+  bool append_replication_release(const std::string& name);
   void append_release(uint64_t move_id);
+  // Returns false, and purges nothing, if that cannot gain missing_bytes.
+  bool purge_deleted_volumes(uint64_t missing_bytes, uint64_t purgeable_bytes);
+  void await_appended_records();
   void add_discount(const RecordHeader& header, const Discount& discount);
   // Returns the measured growth of the journal's records that promises cover after command.
   [[nodiscard]] uint64_t get_covered_growth_bytes(const proto::Command& command) const;
@@ -117,6 +129,7 @@ class SpaceAccount {
   JournalWriter& writer_;
   Store& store_;
   Checkpointer& checkpointer_;
+  VolumePurger& purger_;
   Callback<> on_lookup_;
   SharingResolver resolver_;
   SharedSpaceMeter shared_space_;  // For the reserved volumes and the candidates.
@@ -152,6 +165,8 @@ class SpaceAccount {
   absl::flat_hash_map<FlowId, uint64_t> blocked_offsets_;
   // Since when writes have waited for the store to reclaim space, without any gain.
   std::optional<TimePoint> reclaim_wait_start_;
+  // Until when a request waits for the space of the last purge, unless more of it is freed.
+  TimePoint purge_wait_end_ = TimePoint::min();
   uint64_t used_bytes_ = 0;  // As of the last update_promises().
   uint64_t refused_write_count_ = 0;
 };

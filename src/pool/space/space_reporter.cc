@@ -17,7 +17,7 @@ constexpr int kIdleTimePerMeasurementTime = 49;
 
 SpaceReporter::SpaceReporter(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
-      samples_{{dependencies_.clock.get_time(), dependencies_.account.get_free_bytes()}},
+      samples_{{dependencies_.clock.get_time(), count_available_bytes()}},
       timer_(dependencies_.clock, kReportInterval, [this] { handle_tick(); }) {}
 
 proto::PoolSpace SpaceReporter::describe_space() const {
@@ -28,6 +28,7 @@ proto::PoolSpace SpaceReporter::describe_space() const {
   if (const auto days = space.is_full() ? 0.0 : estimate_days_until_full())
     space.set_days_until_full(*days);
   space.set_snapshot_bytes(snapshot_bytes_);
+  space.set_deleted_bytes(count_deleted_bytes());
   return space;
 }
 
@@ -41,7 +42,7 @@ void SpaceReporter::handle_tick() {
   update_full_state();
   const TimePoint now = dependencies_.clock.get_time();
   if (now - samples_.back().time >= kGrowthSampleInterval) {
-    samples_.push_back({now, dependencies_.account.get_free_bytes()});
+    samples_.push_back({now, count_available_bytes()});
     if (now - samples_.front().time > kGrowthWindow) samples_.pop_front();
   }
   const uint64_t checkpoint_offset = dependencies_.state.get_ring().get_tail().offset;
@@ -54,12 +55,27 @@ void SpaceReporter::handle_tick() {
 
 bool SpaceReporter::has_become_full() const {
   return dependencies_.account.get_refused_write_count() != seen_refusal_count_ ||
-         dependencies_.account.get_free_bytes() == 0;
+         (dependencies_.account.get_free_bytes() == 0 &&
+          dependencies_.account.count_purgeable_bytes() == 0);
+}
+
+uint64_t SpaceReporter::count_deleted_bytes() const {
+  uint64_t deleted_bytes = 0;
+  for (const VolumeId id :
+       dependencies_.state.get_catalog().get_protection_index().get_deleted_ids()) {
+    deleted_bytes += std::max(find_exclusive_bytes(id).value_or(0),
+                              dependencies_.store.get_volume_private_bytes(id, std::nullopt));
+  }
+  return deleted_bytes;
+}
+
+uint64_t SpaceReporter::count_available_bytes() const {
+  return dependencies_.account.get_free_bytes() + count_deleted_bytes();
 }
 
 void SpaceReporter::update_full_state() {
   const SpaceAccount& account = dependencies_.account;
-  const uint64_t free_bytes = account.get_free_bytes();
+  const uint64_t free_bytes = count_available_bytes();
   const uint64_t capacity_bytes = account.get_capacity_bytes();
   const bool is_full_now = has_become_full();
   seen_refusal_count_ = account.get_refused_write_count();
@@ -79,7 +95,7 @@ void SpaceReporter::update_full_state() {
 // Extrapolates the change of the free space since the oldest sample.
 std::optional<double> SpaceReporter::estimate_days_until_full() const {
   const Sample& oldest = samples_.front();
-  const uint64_t free_bytes = dependencies_.account.get_free_bytes();
+  const uint64_t free_bytes = count_available_bytes();
   if (free_bytes >= oldest.free_bytes) return std::nullopt;
   const std::chrono::duration<double, std::chrono::days::period> elapsed =
       dependencies_.clock.get_time() - oldest.time;

@@ -35,8 +35,11 @@ class SpaceReporter {
   };
 
   void handle_tick();
-  // True if no space is free, or if a write has been refused since the last tick.
+  // True if no space is free or purgeable, or if a write has been refused since the last tick.
   [[nodiscard]] bool has_become_full() const;
+  [[nodiscard]] uint64_t count_deleted_bytes() const;
+  // The free space, and what the pool frees by itself before it refuses a write.
+  [[nodiscard]] uint64_t count_available_bytes() const;
   void update_full_state();
   [[nodiscard]] std::optional<double> estimate_days_until_full() const;
   Task<> measure_exclusive_space();
@@ -45,8 +48,8 @@ class SpaceReporter {
   bool is_full_ = false;
   uint64_t seen_refusal_count_ = 0;
 
-  std::deque<Sample> samples_;
   std::optional<absl::flat_hash_map<VolumeId, uint64_t>> exclusive_block_counts_;
+  std::deque<Sample> samples_;
   uint64_t snapshot_bytes_ = 0;  // The snapshots' share of exclusive_block_counts_.
   std::optional<uint64_t> measured_checkpoint_offset_;
   TimePoint next_measurement_time_ = TimePoint::min();

@@ -27,6 +27,7 @@ const proto::AppliedComparison* ComparisonHistory::find_equal(
 }
 
 void ComparisonHistory::add_comparison(const proto::AppliedComparison& comparison) {
+  if (!comparison.is_observed()) return;  // Release 6cec25df has tracked an ordinary write.
   const Key key = get_key(comparison);
   if (const auto former = comparisons_.find(key); former != comparisons_.end()) {
     remove_request(get_request_id(former->second));
@@ -43,46 +44,32 @@ void ComparisonHistory::add_comparison(const proto::AppliedComparison& compariso
 }
 
 std::vector<const proto::AppliedComparison*> ComparisonHistory::list_overlapping(
-    const VolumeRange& range) const {
+    const RecordHeader& header) const {
+  const uint64_t offset = header.volume_offset;
   std::vector<const proto::AppliedComparison*> comparisons;
-  const Key first_key{range.volume_id, range.offset - std::min(range.offset, max_length_), 0};
-  const Key end_key{range.volume_id, range.offset + range.length, 0};
+  const Key first_key{header.volume_id, offset - std::min(offset, max_length_), 0};
+  const Key end_key{header.volume_id, offset + header.length, 0};
   for (auto entry = comparisons_.lower_bound(first_key);
        entry != comparisons_.end() && entry->first < end_key; ++entry) {
     const proto::AppliedComparison& comparison = entry->second;
-    if (comparison.offset() + comparison.length() > range.offset)
-      comparisons.push_back(&comparison);
+    if (comparison.offset() + comparison.length() > offset) comparisons.push_back(&comparison);
   }
   return comparisons;
 }
 
 bool ComparisonHistory::record_write(CredentialId credential_id, const RecordHeader& header) {
-  const VolumeRange range{header.volume_id, header.volume_offset, header.length};
   bool has_changed = false;
-  for (const proto::AppliedComparison* comparison : list_overlapping(range)) {
+  for (const proto::AppliedComparison* comparison : list_overlapping(header)) {
     const SessionRequestId id = get_request_id(*comparison);
     if (id == SessionRequestId{header.client_id, header.sequence_number}) continue;
     has_changed = true;
-    if (comparison->credential_id() == credential_id) {
-      if (comparison->offset() >= range.offset) remove_request(id);
-    } else if (!comparison->is_observed() && range.contains(*comparison)) {
-      remove_request(id);  // Nobody will ever see its first application.
-    } else if (!comparison->is_zero() || header.type != RecordType::kZero) {
+    if (comparison->credential_id() != credential_id) {
       comparisons_.at(get_key(*comparison)).set_is_overwritten(true);
+    } else if (comparison->offset() >= header.volume_offset) {
+      remove_request(id);
     }
   }
   return has_changed;
-}
-
-void ComparisonHistory::record_observation(const proto::ObservedRange& range) {
-  if (range.volume_id() == 0) {
-    for (auto& [key, comparison] : comparisons_) comparison.set_is_observed(true);
-    return;
-  }
-  for (const proto::AppliedComparison* comparison :
-       list_overlapping({range.volume_id(), range.offset(), range.length()})) {
-    comparisons_.at(get_key(*comparison)).set_is_observed(true);
-  }
 }
 
 void ComparisonHistory::remove_request(const SessionRequestId& id) {

@@ -13,21 +13,9 @@
 
 namespace pairstore {
 
-struct VolumeRange {
-  [[nodiscard]] bool contains(const proto::AppliedComparison& comparison) const {
-    return offset <= comparison.offset() &&
-           comparison.offset() + comparison.length() <= offset + length;
-  }
-
-  VolumeId volume_id;
-  uint64_t offset;
-  uint64_t length;
-};
-
-// The applied requests of stock hosts whose repetition would be visible, until their replies have
-// reached the hosts. A host that misses a reply repeats the command. A compare-and-write then fails
-// its comparison with its own write, and a write to a shared volume can undo another host's.
-// That is visible only if the first application has been observed. See RetryGuard.
+// The applied compare-and-write requests of stock hosts, until their replies have reached the
+// hosts. A host that misses a reply repeats the command, which would then fail its comparison with
+// its own write. See RetryGuard.
 class ComparisonHistory {
  public:
   // The depth of eight queues or sessions. Beyond it, the host's oldest entry is dropped.
@@ -47,14 +35,11 @@ class ComparisonHistory {
   [[nodiscard]] bool has_request(const SessionRequestId& id) const {
     return keys_by_request_.contains(id);
   }
-  [[nodiscard]] std::vector<const proto::AppliedComparison*> list_overlapping(
-      const VolumeRange& range) const;
 
   void add_comparison(const proto::AppliedComparison& comparison);
   // A host that writes a range again has stopped retrying its earlier commands for it.
   // Returns true if it has changed an entry.
   bool record_write(CredentialId credential_id, const RecordHeader& header);
-  void record_observation(const proto::ObservedRange& range);
   void remove_request(const SessionRequestId& id);
   void remove_comparisons(absl::FunctionRef<bool(const proto::AppliedComparison&)> is_obsolete);
 
@@ -64,6 +49,9 @@ class ComparisonHistory {
   static Key get_key(const proto::AppliedComparison& comparison) {
     return {comparison.volume_id(), comparison.offset(), comparison.credential_id()};
   }
+
+  [[nodiscard]] std::vector<const proto::AppliedComparison*> list_overlapping(
+      const RecordHeader& header) const;
 
   std::map<Key, proto::AppliedComparison> comparisons_;
   absl::btree_map<SessionRequestId, Key> keys_by_request_;

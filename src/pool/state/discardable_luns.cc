@@ -2,10 +2,11 @@
 
 namespace pairstore {
 
-std::vector<std::string> list_mapped_hosts(const proto::Command& command) {
+std::vector<std::string> list_mapped_hosts(const VolumeCatalog& catalog,
+                                           const proto::Command& command) {
   if (command.access().has_map_volume()) return {command.access().map_volume().host().name()};
   std::vector<std::string> names;
-  for (const auto& mapping : command.move().put_image().item().access().mappings()) {
+  for (const auto& mapping : get_incoming_access(catalog, command).mappings()) {
     names.push_back(mapping.host_name());
   }
   return names;
@@ -36,10 +37,11 @@ bool exceeds_discardable_luns(const PoolState& state, const proto::Command& comm
   return (former != nullptr && former->iqns().empty() &&
           is_at_limit(command.access().put_host())) ||
          is_at_limit(command.access().map_volume().host()) ||
-         std::ranges::any_of(list_mapped_hosts(command), [&](const std::string& name) {
-           const proto::HostRecord* host = state.get_access().get_hosts().find_by_name(name);
-           return host != nullptr && is_at_limit(*host);
-         });
+         std::ranges::any_of(
+             list_mapped_hosts(state.get_catalog(), command), [&](const std::string& name) {
+               const proto::HostRecord* host = state.get_access().get_hosts().find_by_name(name);
+               return host != nullptr && is_at_limit(*host);
+             });
 }
 
 }  // namespace pairstore

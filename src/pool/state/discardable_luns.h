@@ -5,8 +5,9 @@
 
 namespace pairstore {
 
-// Returns the names of the hosts to which command maps a volume, or the image of a moving one.
-std::vector<std::string> list_mapped_hosts(const proto::Command& command);
+// Returns the names of the hosts to which command maps a volume, also a moving or deleted one.
+std::vector<std::string> list_mapped_hosts(const VolumeCatalog& catalog,
+                                           const proto::Command& command);
 
 // Returns the mappings, by host name, that the activation or the revert of a move would add.
 std::map<std::string, size_t> count_moving_mappings(const PoolState& state);

@@ -31,6 +31,10 @@ uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref) {
   return offset >= tail_offset ? offset : offset + ring.get_capacity();
 }
 
+uint32_t get_data_checksum(const JournalRing& ring, SectorRef first_ref, size_t sector_count) {
+  return ring.get_sector_range(get_ring_offset(first_ref), sector_count).crc;
+}
+
 const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref) {
   return ring.get_contiguous_bytes(0, ring.get_capacity()).data() + get_ring_offset(ref);
 }
@@ -124,8 +128,11 @@ CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
         BlockWrite{.volume_id = key.first, .block_index = key.second, .data = nullptr});
     if (!is_contiguous(refs)) continue;
     write.data = get_sector_data(ring, refs[0]);
-    write.checksum = ring.get_sector_range(get_ring_offset(refs[0]), kSectorsPerBlock).crc;
   }
+  batch.find_checksum =
+      [&ring, ring_data = get_sector_data(ring, kFirstRingSector)](const std::byte* data) {
+        return ring.get_sector_range(data - ring_data, kSectorsPerBlock).crc;
+      };
   return batch;
 }
 

@@ -23,8 +23,10 @@ enum class Allocation : uint8_t { kUnknown, kData, kHole };
 // True if the whole block is one range of the ring.
 bool is_contiguous(const BlockRefs& refs);
 SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset);
-// get_journal_offset() and get_sector_data() require a ref to a live record.
+// Requires a ref to a live record.
 uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref);
+// These also accept a ref to retained bytes, and then run on any thread.
+uint32_t get_data_checksum(const JournalRing& ring, SectorRef first_ref, size_t sector_count);
 const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref);
 
 // The index of the journal records between two boundaries: what one checkpoint will write. Its
@@ -33,6 +35,10 @@ class IndexGeneration {
  public:
   using BlockKey = std::pair<VolumeId, uint64_t>;
 
+  // Avoids rehashing if this generation gets as many blocks as its predecessor.
+  void reserve_blocks(const IndexGeneration& predecessor) {
+    blocks_.reserve(predecessor.blocks_.size());
+  }
   // Requires !has_data().
   void add_volume_operation(VolumeOperation operation);
   // first_ref is the first sector's data, or kZeroSector.
@@ -48,7 +54,8 @@ class IndexGeneration {
   [[nodiscard]] bool has_operation_on_volume(VolumeId volume_id) const {
     return operand_ids_.contains(volume_id);
   }
-  [[nodiscard]] bool may_free_space() const { return !volume_operations_.empty() || has_zeroes_; }
+  [[nodiscard]] bool has_only_writes() const { return volume_operations_.empty() && !has_zeroes_; }
+  [[nodiscard]] bool may_free_space() const { return !has_only_writes(); }
   // True if the generation zeroes part of the block, and writes no data to it.
   [[nodiscard]] bool has_only_zeroes(VolumeId volume_id, uint64_t block_index) const;
   // True if a zeroed range of whole blocks covers the block.
@@ -68,8 +75,8 @@ class IndexGeneration {
   // starts empty.
   [[nodiscard]] VolumeId get_source_volume(VolumeId volume_id) const;
 
-  // Blocks that are not one contiguous range of the ring get null data. The others have the
-  // checksum that their data had when it was journaled.
+  // Blocks that are not one contiguous range of the ring get null data. For the others,
+  // find_checksum returns the checksum that their data had when it was journaled.
   [[nodiscard]] CheckpointBatch make_batch(const JournalRing& ring) const;
 
  private:
@@ -80,10 +87,10 @@ class IndexGeneration {
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
 
   std::vector<VolumeOperation> volume_operations_;
+  bool has_zeroes_ = false;
   absl::flat_hash_set<VolumeId> operand_ids_;
   absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
   absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
-  bool has_zeroes_ = false;
   // The keys of blocks_ as bits, of which no mask is 0, for the volumes in ordered_volume_ids_. A
   // volume's first find_blocks() adds it, so that plain writes and other volumes do not pay for it.
   mutable absl::btree_map<GroupKey, uint64_t> group_masks_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/protection/volume_naming.h"
 #include "pool/state/discardable_luns.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
@@ -32,7 +33,9 @@ bool may_affect_any_read(const proto::JournalCommand& command) {
   const proto::Command& host_command = command.host_command();
   return command.has_begin_lifetime() || host_command.has_move() ||
          host_command.has_resize_volume() || host_command.has_restore_snapshot() ||
-         host_command.access().has_put_host() || host_command.access().has_map_volume() ||
+         host_command.protection().has_undelete_volume() ||
+         host_command.protection().has_replication() || host_command.access().has_put_host() ||
+         host_command.access().has_map_volume() ||
          host_command.access().has_clear_persistent_reservation();
 }
 
@@ -40,7 +43,7 @@ bool may_affect_any_read(const proto::JournalCommand& command) {
 
 std::vector<SharedBytes> EncodedMetadata::list_parts() const {
   std::vector<SharedBytes> parts;
-  for (const SharedPageList& pages : {volume_pages, access_pages, request_pages}) {
+  for (const SharedPageList& pages : {volume_pages, access_pages, host_pages, request_pages}) {
     if (pages) parts.insert(parts.end(), pages->begin(), pages->end());
   }
   for (const SharedBytes* part : {&hosts, &moves, &manager_records, &comparisons, &other_fields}) {
@@ -62,7 +65,7 @@ Task<Status> PoolState::load_checkpoint(SharedBytes metadata, YieldFunction yiel
   manager_records_.load(*message);
   comparisons_.load(*message);
   applied_requests_.load(*message);
-  last_writes_.reset_to_checkpoint(ring_.get_tail().offset);
+  change_log_ = ChangeLog();
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = {.other_fields = std::move(metadata)};
@@ -101,7 +104,6 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
   if (last == open_generation) return false;
   checkpoint_metadata_ = std::move(last->metadata);
   ring_.truncate_prefix(checkpoint);
-  last_writes_.remove_deleted_volumes(catalog_);
   absl::erase_if(volume_barrier_offsets_,
                  [&checkpoint](const auto& entry) { return entry.second <= checkpoint.offset; });
   std::erase_if(recent_mappings_,
@@ -131,7 +133,9 @@ bool PoolState::is_volume_operation(const proto::Command& command) const {
   }
   return command.has_delete_volume() || command.has_clone_volume() ||
          command.has_create_snapshot() || command.has_restore_snapshot() ||
-         command.has_delete_snapshot();
+         command.has_delete_snapshot() || command.protection().has_purge_volumes() ||
+         (command.protection().has_replication() &&
+          !command.protection().replication().has_save_progress());
 }
 
 Status PoolState::apply_effect(const JournalRecord& record) {
@@ -154,7 +158,8 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
     return make_malformed_record_error(record);
   }
   access_.record_write(header.client_id, header.volume_id);
-  last_writes_.record_write(header, access_);
+  change_log_.record_change(header.volume_id, header.volume_offset, header.length,
+                            header.type == RecordType::kZero);
   if (!comparisons_.is_empty() && sessions_.check_session(header.client_id)) {
     may_have_changed_tables_ |=
         comparisons_.record_write(sessions_.get_owner(header.client_id).credential_id, header);
@@ -165,6 +170,9 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
   if (header.type == RecordType::kWrite) {
     generation.index.add_sectors(header.volume_id, first_sector, sector_count,
                                  make_sector_ref(ring_, record.payload_offset));
+    generation_filter_.add_blocks(
+        header.volume_id, first_sector / kSectorsPerBlock,
+        divide_rounding_up(first_sector + sector_count, kSectorsPerBlock));
   } else {
     generation.index.add_zeroes(header.volume_id, first_sector, sector_count);
     volume_barrier_offsets_[header.volume_id] = read_barrier_offset_;
@@ -181,18 +189,17 @@ Status PoolState::apply_command(const JournalRecord& record) {
   if (!command) return make_malformed_record_error(record);
   may_have_changed_tables_ = true;
   if (may_affect_any_read(*command)) pool_barrier_offset_ = read_barrier_offset_;
+  if (command->has_pool_time()) catalog_.set_pool_time(command->pool_time());
   switch (command->operation_case()) {
     case proto::JournalCommand::kHostCommand: {
       ++metadata_version_;
       const proto::Command& host_command = command->host_command();
       const uint64_t digest = host_command.request_digest();
       if (digest != 0 && applied_requests_.contains_digest(digest)) return {};
-      if (host_command.has_create_snapshot() || host_command.has_clone_volume()) {
-        comparisons_.record_observation({});
-      }
+      const std::vector<std::string> mapped_hosts = list_mapped_hosts(catalog_, host_command);
       Status status = apply_host_command(host_command, record.header);
       if (status && digest != 0) applied_requests_.add_digest(digest);
-      for (const std::string& host_name : list_mapped_hosts(host_command)) {
+      for (const std::string& host_name : mapped_hosts) {
         if (status) recent_mappings_.emplace_back(record.end.offset, host_name);
       }
       // The operation stands even if the table is full.
@@ -223,19 +230,20 @@ Status PoolState::apply_command(const JournalRecord& record) {
         comparisons_.remove_request({command->delivered_replies().client_id(), sequence_number});
       }
       return {};
-    case proto::JournalCommand::kObservedRange: {
-      const VolumeId volume_id = command->observed_range().volume_id();
-      (volume_id == 0 ? pool_barrier_offset_ : volume_barrier_offsets_[volume_id]) =
-          read_barrier_offset_;
-      comparisons_.record_observation(command->observed_range());
+    case proto::JournalCommand::kObservedRange:
       return {};
-    }
     case proto::JournalCommand::kStockLogins:
       exports_.get_pinned_hosts().set_login_mask(command->stock_logins());
       release_retired_luns(command->stock_logins().host_name());
       return {};
     case proto::JournalCommand::kMaxEntryCount:
       catalog_.set_max_entry_count(std::max<size_t>(command->max_entry_count(), kMaxVolumeCount));
+      return {};
+    case proto::JournalCommand::kLockExpiry:
+      protection_.end_locks(command->lock_expiry());
+      return {};
+    case proto::JournalCommand::kCompletedRun:
+      protection_.record_run(command->completed_run());
       return {};
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
@@ -278,6 +286,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
     return make_error(ErrorCode::kStaleRequest, "the catalog generation is {}, not {}",
                       catalog_.get_generation(), command.expected_catalog_generation());
   }
+  if (Status status = replications_.check_command(command); !status) return status;
   switch (command.operation_case()) {
     case proto::Command::kAdvanceCatalogGeneration:
       catalog_.advance_generation();
@@ -316,21 +325,49 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
     case proto::Command::kCloneVolume:
       return add_operations(catalog_.clone_volume(command.clone_volume()));
     case proto::Command::kCreateSnapshot:
-      record_probe("snapshot.applied");
-      return add_operations(
-          catalog_.create_snapshot(command.create_snapshot(), access_.has_typed_writers()));
+      return create_snapshots(command.create_snapshot());
     case proto::Command::kRestoreSnapshot:
       return restore_snapshot(command);
     case proto::Command::kDeleteSnapshot:
       return delete_snapshots(command.delete_snapshot());
     case proto::Command::kMove:
-      return add_operations(ExportTable::accepts_command(command.move())
-                                ? exports_.apply_command(command.move())
-                                : imports_.apply_command(command.move()));
+      return apply_move_command(command.move());
+    case proto::Command::kProtection:
+      if (command.protection().has_annotate_volume()) {
+        return annotate_volume(catalog_, command.protection().annotate_volume());
+      }
+      if (command.protection().has_rename_volume()) {
+        return rename_volume(catalog_, access_, exports_, command.protection().rename_volume());
+      }
+      return apply_protection_command(command.protection(), client_id);
     case proto::Command::OPERATION_NOT_SET:
       break;
   }
   return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+}
+
+Status PoolState::apply_move_command(const proto::MoveCommand& command) {
+  Status status =
+      add_operations(ExportTable::accepts_command(command) ? exports_.apply_command(command)
+                                                           : imports_.apply_command(command));
+  if (!status || !command.has_begin_export()) return status;
+  return add_operations(replications_.discard_updates_of_moving_volumes());
+}
+
+Status PoolState::apply_protection_command(const proto::ProtectionCommand& command,
+                                           ClientId client_id) {
+  if (!command.has_replication()) return add_operations(protection_.apply_command(command));
+  const CredentialId credential_id = sessions_.check_session(client_id)
+                                         ? sessions_.get_owner(client_id).credential_id
+                                         : kAdministratorCredentialId;
+  Status status = add_operations(replications_.apply_command(command.replication(), credential_id));
+  if (is_update_command(command.replication())) return status;
+  for (const VolumeId volume_id : change_log_.list_volumes()) {
+    if (find_membership(catalog_.find_by_id(volume_id)) == nullptr) {
+      change_log_.remove_volume(volume_id);
+    }
+  }
+  return status;
 }
 
 Status PoolState::create_volume(const proto::Command::CreateVolume& command) {
@@ -343,10 +380,28 @@ Status PoolState::create_volume(const proto::Command::CreateVolume& command) {
 }
 
 Status PoolState::delete_volume(const proto::Command& command) {
-  Status status = access_.check_unused(command.delete_volume().name());
-  if (!status && !command.is_forced()) return status;
-  if (exports_.pin_snapshot(command.delete_volume().name())) return {};
-  return add_operations(catalog_.delete_volume(command.delete_volume()));
+  const proto::Command::DeleteVolume& deletion = command.delete_volume();
+  Status status = protection_.check_unlocked(deletion.name());
+  if (status && !command.is_forced()) status = access_.check_unused(deletion.name());
+  if (!status || exports_.pin_snapshot(deletion.name())) return status;
+  const Volume* volume = catalog_.find_by_name(deletion.name());
+  if (volume == nullptr || is_snapshot_name(volume->name()) ||
+      deletion.retention_milliseconds() == 0) {
+    return add_operations(catalog_.delete_volume(deletion));
+  }
+  return add_operations(protection_.retain_volume(*volume, deletion.retention_milliseconds()));
+}
+
+Status PoolState::create_snapshots(const proto::Command::SnapshotSet& command) {
+  record_probe("snapshot.applied");
+  Status status = add_operations(catalog_.create_snapshot(command, access_.has_typed_writers()));
+  if (status && command.has_scheduled_run()) protection_.record_run(command.scheduled_run());
+  if (!status || !command.has_recovery_point()) return status;
+  for (const std::string& name : command.volume_names()) {
+    change_log_.record_point(catalog_.find_by_name(name)->id(),
+                             catalog_.find_by_name(make_snapshot_name(name, command.name()))->id());
+  }
+  return status;
 }
 
 Status PoolState::delete_snapshots(const proto::Command::SnapshotSet& command) {
@@ -355,6 +410,7 @@ Status PoolState::delete_snapshots(const proto::Command::SnapshotSet& command) {
        std::set(command.volume_names().begin(), command.volume_names().end())) {
     const std::string name = make_snapshot_name(volume_name, command.name());
     if (catalog_.find_by_name(name) == nullptr) return make_missing_volume_error(name);
+    if (Status status = protection_.check_unlocked(name); !status) return status;
     if (Status status = access_.check_detached(name); !status) return status;
     deletions.emplace_back().mutable_delete_volume()->set_name(name);
   }
@@ -384,6 +440,7 @@ Status PoolState::add_operations(const VolumeCatalog::Operations& operations) {
   if (!operations) return forward_error(operations);
   for (const VolumeOperation& operation : *operations) {
     if (operation.source_id == 0) access_.remove_volume(operation.target_id);
+    change_log_.remove_volume(operation.target_id);
     generations_.back().index.add_volume_operation(operation);
     volume_barrier_offsets_[operation.target_id] = read_barrier_offset_;
   }
@@ -412,6 +469,7 @@ void PoolState::seal_generation(const JournalPosition& end) {
   encoded.access_pages = access_.list_pages();
   encoded.volume_pages = catalog_.list_pages();
   if (std::exchange(may_have_changed_tables_, false)) {
+    encoded.host_pages = access_.list_host_pages();
     encoded.request_pages = applied_requests_.list_pages();
     encode_part(encoded.hosts,
                 [this](PoolMetadata& part) { access_.save_attributes(*part.mutable_access()); });
@@ -437,7 +495,10 @@ void PoolState::seal_generation(const JournalPosition& end) {
   });
   generations_.back().end = end;
   generations_.back().metadata = encoded;
+  const IndexGeneration& sealed_index = generations_.back().index;
   generations_.push_back({.begin_offset = end.offset});
+  generations_.back().index.reserve_blocks(sealed_index);
+  generation_filter_.seal_generation();
 }
 
 }  // namespace pairstore

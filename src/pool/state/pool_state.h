@@ -5,10 +5,13 @@
 #include "pool/access/access_control.h"
 #include "pool/moves/export_table.h"
 #include "pool/moves/import_table.h"
+#include "pool/protection/protection_table.h"
+#include "pool/replicas/change_log.h"
+#include "pool/replicas/replication_table.h"
 #include "pool/state/applied_request_table.h"
 #include "pool/state/comparison_history.h"
+#include "pool/state/generation_filter.h"
 #include "pool/state/index_generation.h"
-#include "pool/state/last_write_table.h"
 #include "pool/state/manager_record_table.h"
 #include "pool/state/metadata_parser.h"
 #include "pool/state/session_table.h"
@@ -24,6 +27,7 @@ struct EncodedMetadata {
 
   SharedPageList volume_pages;   // Can be null.
   SharedPageList access_pages;   // Can be null.
+  SharedPageList host_pages;     // Can be null.
   SharedPageList request_pages;  // Can be null.
   SharedBytes hosts;             // The rest of the AccessState.
   SharedBytes moves;
@@ -73,18 +77,20 @@ class PoolState {
   [[nodiscard]] const AccessControl& get_access() const { return access_; }
   [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
   [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
+  [[nodiscard]] const ReplicationTable& get_replications() const { return replications_; }
+  [[nodiscard]] const ChangeLog& get_change_log() const { return change_log_; }
   [[nodiscard]] const ManagerRecordTable& get_manager_records() const { return manager_records_; }
   [[nodiscard]] const AppliedRequestTable& get_applied_requests() const {
     return applied_requests_;
   }
   [[nodiscard]] const ComparisonHistory& get_comparisons() const { return comparisons_; }
-  [[nodiscard]] const LastWriteTable& get_last_writes() const { return last_writes_; }
   // Counts the records since the last checkpoint that map a volume to the host, if it has an IQN.
   [[nodiscard]] size_t count_recent_mappings(const std::string& host_name) const;
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<JournalGeneration>& get_generations() const {
     return generations_;
   }
+  [[nodiscard]] const GenerationFilter& get_generation_filter() const { return generation_filter_; }
   [[nodiscard]] std::vector<SharedBytes> list_checkpoint_metadata() const {
     return checkpoint_metadata_.list_parts();
   }
@@ -104,8 +110,11 @@ class PoolState {
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   Status begin_lifetime(const proto::PoolLifetime& lifetime);
   Status apply_host_command(const proto::Command& command, const RecordHeader& header);
+  Status apply_move_command(const proto::MoveCommand& command);
+  Status apply_protection_command(const proto::ProtectionCommand& command, ClientId client_id);
   Status create_volume(const proto::Command::CreateVolume& command);
   Status delete_volume(const proto::Command& command);
+  Status create_snapshots(const proto::Command::SnapshotSet& command);
   Status delete_snapshots(const proto::Command::SnapshotSet& command);
   Status restore_snapshot(const proto::Command& command);
   Status add_operations(const VolumeCatalog::Operations& operations);
@@ -127,11 +136,14 @@ class PoolState {
       [this](const std::string& host_name) { exports_.get_pinned_hosts().remove_host(host_name); }};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
+  ProtectionTable protection_{catalog_, access_};
+  ReplicationTable replications_{catalog_, access_, exports_};
+  ChangeLog change_log_;
   ManagerRecordTable manager_records_;
   AppliedRequestTable applied_requests_;
   ComparisonHistory comparisons_;
-  LastWriteTable last_writes_;
   std::deque<JournalGeneration> generations_{1};
+  GenerationFilter generation_filter_{ring_.get_capacity()};  // Of the kWrite records.
   EncodedMetadata checkpoint_metadata_;
   EncodedMetadata sealed_metadata_;      // As of the last boundary.
   bool may_have_changed_tables_ = true;  // Its hosts, moves or manager_records.

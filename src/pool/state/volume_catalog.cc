@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "pool/protection/pool_time.h"
 #include "protocol/principal.h"
 #include "protocol/volume_rules.h"
 
@@ -49,6 +50,26 @@ proto::VolumeIdentity get_identity(const Volume& volume) {
   return identity;
 }
 
+const std::string& get_origin_uuid(const Volume& volume) {
+  const std::string& origin_uuid = volume.protection().origin_uuid();
+  return origin_uuid.empty() ? volume.uuid() : origin_uuid;
+}
+
+bool is_snapshot_of(const Volume& snapshot, const Volume& volume) {
+  const std::string& origin_uuid = snapshot.protection().origin_uuid();
+  if (!origin_uuid.empty()) return origin_uuid == get_origin_uuid(volume);
+  // It was taken below feature level 5. A volume that states its own origin is newer.
+  return snapshot.lineage_id() == volume.lineage_id() &&
+         volume.protection().origin_uuid() != volume.uuid();
+}
+
+std::unexpected<Error> make_replica_error(ErrorCode code, const Volume& volume) {
+  return make_error(code,
+                    "volume '{0}' is a replica, which hosts cannot use; run 'pairstore replication "
+                    "test {1}' for a clone, or 'pairstore replication promote {1}'",
+                    volume.name(), volume.protection().replication().name());
+}
+
 Status VolumeCatalog::load_volumes(const proto::PoolMetadata& metadata) {
   for (const auto* volumes : {&metadata.volumes(), &metadata.hidden_volumes()}) {
     for (const Volume& volume : *volumes) {
@@ -69,6 +90,7 @@ void VolumeCatalog::load_attributes(const proto::PoolMetadata& metadata) {
   content_id_count_ = metadata.content_id_count();
   last_volume_id_ = metadata.last_volume_id();
   generation_ = metadata.catalog_generation();
+  if (metadata.has_pool_time()) pool_time_ = metadata.pool_time();
   max_entry_count_ = std::max<size_t>(metadata.max_entry_count(), kMaxVolumeCount);
 }
 
@@ -77,6 +99,7 @@ void VolumeCatalog::save_attributes(proto::PoolMetadata& metadata) const {
   metadata.set_content_id_count(content_id_count_);
   metadata.set_last_volume_id(last_volume_id_);
   metadata.set_catalog_generation(generation_);
+  if (pool_time_) *metadata.mutable_pool_time() = *pool_time_;
   if (max_entry_count_ != kMaxVolumeCount) metadata.set_max_entry_count(max_entry_count_);
 }
 
@@ -212,6 +235,12 @@ Result<const Volume*> VolumeCatalog::check_write_range(VolumeId volume_id, uint6
   if ((*volume)->name().empty() && (*volume)->snapshot_group_size() > 0) {
     return make_error(ErrorCode::kReadOnly, "volume ID {} is a deleted snapshot", volume_id);
   }
+  if ((*volume)->protection().has_deletion()) {
+    return make_error(ErrorCode::kNotFound, "volume ID {} is deleted", volume_id);
+  }
+  if ((*volume)->protection().replication().role() != proto::ReplicationMembership::SOURCE) {
+    return make_replica_error(ErrorCode::kReadOnly, **volume);
+  }
   const Status status = check_writable((*volume)->name());
   return status ? volume : forward_error(status);
 }
@@ -224,6 +253,7 @@ Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command)
   Volume& volume = add_volume(command.name(), Volume());
   volume.set_size_bytes(command.size_bytes());
   if (command.is_reserved()) volume.mutable_limits()->set_is_reserved(true);
+  assign_origin(volume, nullptr);
   return {};
 }
 
@@ -268,8 +298,9 @@ VolumeCatalog::Operations VolumeCatalog::clone_volume(const proto::Command::Clon
   const auto source = find_volume(command.source_name());
   status = source ? check_lineage_sizes({&*source, 1}) : forward_error(source);
   if (!status) return forward_error(status);
-  return std::vector{VolumeOperation{.target_id = add_volume(command.name(), **source).id(),
-                                     .source_id = (*source)->id()}};
+  const Volume& clone = add_volume(command.name(), **source);
+  assign_origin(clone, *source);
+  return std::vector{VolumeOperation{.target_id = clone.id(), .source_id = (*source)->id()}};
 }
 
 VolumeCatalog::Operations VolumeCatalog::create_snapshot(const proto::Command::SnapshotSet& command,
@@ -292,6 +323,19 @@ VolumeCatalog::Operations VolumeCatalog::create_snapshot(const proto::Command::S
       snapshot.set_snapshot_group_size(static_cast<uint32_t>(sources->size()));
       snapshot.set_snapshot_group_id(group_id);
     }
+    if (pool_time_) {
+      proto::VolumeProtection& protection = *snapshot.mutable_protection();
+      protection.set_origin_uuid(get_origin_uuid(*source));
+      protection.set_run_number(command.scheduled_run().number());
+      if (command.lock_seconds() > 0) {
+        *protection.mutable_lock_end() = add_seconds(*pool_time_, command.lock_seconds());
+      }
+      if (command.has_recovery_point()) {
+        *protection.mutable_recovery_point() = command.recovery_point();
+        protection.mutable_recovery_point()->set_unix_milliseconds(pool_time_->unix_milliseconds());
+      }
+      protection_index_.add_volume(snapshot);
+    }
     operations.push_back({.target_id = snapshot.id(), .source_id = source->id()});
   }
   return operations;
@@ -301,27 +345,106 @@ VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
     const proto::Command::SnapshotSet& command) {
   const auto targets = find_snapshot_sources(command);
   if (!targets) return forward_error(targets);
-  std::vector<std::pair<Volume*, const Volume*>> restorations;
+  std::vector<std::pair<VolumeId, VolumeId>> restorations;
   std::vector<const Volume*> foreign_snapshots;
   for (const Volume* target : *targets) {
     const auto snapshot = find_volume(make_snapshot_name(target->name(), command.name()));
     if (!snapshot) return forward_error(snapshot);
-    restorations.emplace_back(&get_mutable_volume(*target), *snapshot);
-    // The snapshot can be of an earlier volume with the same name.
+    restorations.emplace_back(target->id(), (*snapshot)->id());
+    // Releases below feature level 5 have journaled restores that check_origins() refuses.
     if ((*snapshot)->lineage_id() != target->lineage_id()) foreign_snapshots.push_back(*snapshot);
   }
   if (const Status status = check_lineage_sizes(foreign_snapshots); !status)
     return forward_error(status);
   std::vector<VolumeOperation> operations;
-  for (const auto& [target, snapshot] : restorations) {
-    leave_lineage(target->lineage_id());
-    ++lineage_sizes_[snapshot->lineage_id()];
-    target->set_lineage_id(snapshot->lineage_id());
-    target->set_size_bytes(std::max(target->size_bytes(), snapshot->size_bytes()));
-    if (has_lifetime()) replace_content_id(*target);
-    operations.push_back({.target_id = target->id(), .source_id = snapshot->id()});
+  operations.reserve(restorations.size());
+  for (const auto& [volume_id, snapshot_id] : restorations) {
+    operations.push_back(replace_contents(volume_id, snapshot_id));
   }
   return operations;
+}
+
+VolumeOperation VolumeCatalog::replace_contents(VolumeId volume_id, VolumeId snapshot_id) {
+  Volume& volume = get_mutable_volume(*volumes_by_id_.at(volume_id));
+  const Volume& snapshot = *volumes_by_id_.at(snapshot_id);
+  leave_lineage(volume.lineage_id());
+  ++lineage_sizes_[snapshot.lineage_id()];
+  volume.set_lineage_id(snapshot.lineage_id());
+  volume.set_size_bytes(std::max(volume.size_bytes(), snapshot.size_bytes()));
+  if (has_lifetime()) replace_content_id(volume);
+  return {.target_id = volume_id, .source_id = snapshot_id};
+}
+
+bool VolumeCatalog::has_volume_with_uuid(const std::string& uuid) const {
+  return std::ranges::any_of(writable_volumes_,
+                             [&uuid](const auto& entry) { return entry.second->uuid() == uuid; });
+}
+
+Status VolumeCatalog::check_origins(const proto::Command::SnapshotSet& command) const {
+  for (const std::string& name : command.volume_names()) {
+    const Volume* volume = find_by_name(name);
+    const Volume* snapshot = find_by_name(make_snapshot_name(name, command.name()));
+    if (volume == nullptr || snapshot == nullptr || is_snapshot_of(*snapshot, *volume)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "snapshot '{0}' is of another volume that was named '{1}', so it cannot "
+                      "restore this one; run 'pairstore volume clone NEW_NAME --from {0}'",
+                      snapshot->name(), name);
+  }
+  return {};
+}
+
+void VolumeCatalog::update_protection(VolumeId volume_id,
+                                      const std::function<void(proto::VolumeProtection&)>& update) {
+  Volume& volume = get_mutable_volume(*volumes_by_id_.at(volume_id));
+  protection_index_.remove_volume(volume);
+  update(*volume.mutable_protection());
+  protection_index_.add_volume(volume);
+}
+
+VolumeCatalog::Operations VolumeCatalog::retain_volume(VolumeId volume_id,
+                                                       proto::VolumeDeletion deletion) {
+  if (const Status status = check_count_limit(0, 0, last_volume_id_); !status) {
+    return forward_error(status);
+  }
+  Volume copy = *volumes_by_id_.at(volume_id);
+  copy.set_id(++last_volume_id_);
+  copy.clear_name();
+  *copy.mutable_protection()->mutable_deletion() = std::move(deletion);
+  insert_volume(copy);
+  return std::vector{VolumeOperation{.target_id = copy.id(), .source_id = volume_id},
+                     remove_volume(volume_id)};
+}
+
+Status VolumeCatalog::undelete_volume(VolumeId volume_id,
+                                      const proto::ProtectionCommand::UndeleteVolume& command,
+                                      bool replaces_content_id) {
+  Status status = validate_volume_name(command.name());
+  if (status) status = check_new_volume(command.name(), 0);
+  if (!status) return status;
+  Volume volume = hidden_volumes_.at(volume_id);
+  if (has_volume_with_uuid(volume.uuid())) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a replica has been created with the UUID of the deleted volume '{}'; delete "
+                      "that first",
+                      volume.protection().deletion().item().name());
+  }
+  volume.set_name(command.name());
+  volume.mutable_protection()->clear_deletion();
+  if (command.ends_reservation()) volume.mutable_limits()->clear_is_reserved();
+  if (replaces_content_id) replace_content_id(volume);
+  publish_hidden_volume(volume_id, std::move(volume));
+  return {};
+}
+
+void VolumeCatalog::assign_origin(const Volume& volume, const Volume* source) {
+  if (!pool_time_ || get_digest(volume.name()).count == 1) return;  // The name has no snapshots.
+  // A clone of a snapshot under the name of that snapshot's volume continues the volume.
+  const bool is_recovery =
+      source != nullptr && split_snapshot_name(source->name()).first == volume.name();
+  const std::string origin_uuid = is_recovery ? source->protection().origin_uuid() : volume.uuid();
+  update_protection(volume.id(), [&origin_uuid](proto::VolumeProtection& protection) {
+    protection.set_origin_uuid(origin_uuid);
+  });
 }
 
 Status VolumeCatalog::check_volume_count(size_t new_volume_count) const {
@@ -336,8 +459,8 @@ Status VolumeCatalog::check_new_hidden_volume(VolumeId source_id) const {
 }
 
 Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
-  return check_count_limit(hidden_volumes_.size() + new_volume_count, kMaxVolumeCount,
-                           last_volume_id_);
+  const size_t hidden_count = hidden_volumes_.size() - protection_index_.get_deleted_ids().size();
+  return check_count_limit(hidden_count + new_volume_count, kMaxVolumeCount, last_volume_id_);
 }
 
 VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes) {
@@ -361,6 +484,7 @@ VolumeOperation VolumeCatalog::remove_volume(VolumeId volume_id) {
   const Volume& volume = *volumes_by_id_.extract(volume_id).mapped();
   const std::string name = volume.name();
   leave_lineage(volume.lineage_id());
+  protection_index_.remove_volume(volume);
   pages_.invalidate_volume(volume_id);
   writable_volumes_.erase(volume_id);
   if (volumes_.erase(name) > 0) {
@@ -398,7 +522,7 @@ void VolumeCatalog::set_moved(const VolumeIdList& volume_ids, bool is_moved) {
 
 Volume& VolumeCatalog::get_mutable_volume(const Volume& volume) {
   pages_.invalidate_volume(volume.id());
-  return volumes_.at(volume.name());
+  return volume.name().empty() ? hidden_volumes_.at(volume.id()) : volumes_.at(volume.name());
 }
 
 Result<const Volume*> VolumeCatalog::find_volume(const std::string& name) const {
@@ -474,6 +598,7 @@ Volume& VolumeCatalog::insert_volume(const Volume& volume) {
     writable_volumes_[entry.id()] = &entry;
   if (!entry.name().empty()) digests_[split_snapshot_name(entry.name()).first].add_id(entry.id());
   ++lineage_sizes_[entry.lineage_id()];
+  protection_index_.add_volume(entry);
   pages_.invalidate_volume(entry.id());
   return entry;
 }

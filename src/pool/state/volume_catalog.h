@@ -7,6 +7,7 @@
 
 #include "base/uuid.h"
 #include "pool/state/volume_pages.h"
+#include "pool/state/volume_protection_index.h"
 #include "protocol/volume_rules.h"
 #include "store/store.h"
 
@@ -29,6 +30,13 @@ using VolumeIdList = google::protobuf::RepeatedField<VolumeId>;
 using LegacyUuidFunction = std::function<Uuid(VolumeId)>;
 
 proto::VolumeIdentity get_identity(const Volume& volume);
+// See VolumeProtection.origin_uuid.
+const std::string& get_origin_uuid(const Volume& volume);
+// False if snapshot was taken of another volume that had the same name.
+bool is_snapshot_of(const Volume& snapshot, const Volume& volume);
+
+// For a request that only the source of a replication serves.
+std::unexpected<Error> make_replica_error(ErrorCode code, const Volume& volume);
 
 // Compares sets of volume IDs without visiting them.
 struct IdSetDigest {
@@ -75,6 +83,11 @@ class VolumeCatalog {
 
   [[nodiscard]] VolumeId get_last_volume_id() const { return last_volume_id_; }
   [[nodiscard]] size_t get_max_entry_count() const { return max_entry_count_; }
+  // Includes the hidden and deleted volumes, as does the size of a lineage.
+  [[nodiscard]] size_t get_entry_count() const { return volumes_by_id_.size(); }
+  [[nodiscard]] size_t get_lineage_size(VolumeId lineage_id) const {
+    return lineage_sizes_.at(lineage_id);
+  }
   void set_max_entry_count(size_t max_entry_count) { max_entry_count_ = max_entry_count; }
 
   // False while the records of release 0.1.0 are replayed. See proto::PoolLifetime.
@@ -120,6 +133,10 @@ class VolumeCatalog {
   [[nodiscard]] Result<const Volume*> check_write_range(VolumeId volume_id, uint64_t offset,
                                                         uint64_t length) const;
 
+  [[nodiscard]] Status check_new_volume(const std::string& name, size_t new_volume_count) const;
+  // Ignores snapshots and hidden volumes. Its time grows with the number of volumes.
+  [[nodiscard]] bool has_volume_with_uuid(const std::string& uuid) const;
+
   Status create_volume(const proto::Command::CreateVolume& command);
   Status resize_volume(const proto::Command::ResizeVolume& command);
   Status set_limits(const proto::Command::SetVolumeLimits& command);
@@ -128,6 +145,32 @@ class VolumeCatalog {
   // records_group needs feature level 3.
   Operations create_snapshot(const proto::Command::SnapshotSet& command, bool records_group = true);
   Operations restore_snapshot(const proto::Command::SnapshotSet& command);
+  // Like restore_snapshot(), without its checks.
+  VolumeOperation replace_contents(VolumeId volume_id, VolumeId snapshot_id);
+  // Fails if a snapshot is of another volume than the one that it would restore.
+  [[nodiscard]] Status check_origins(const proto::Command::SnapshotSet& command) const;
+
+  // True once a record has had a time, which is from feature level 5.
+  [[nodiscard]] bool has_pool_time() const { return pool_time_.has_value(); }
+  [[nodiscard]] const proto::PoolTime& get_pool_time() const {
+    return pool_time_ ? *pool_time_ : proto::PoolTime::default_instance();
+  }
+  void set_pool_time(const proto::PoolTime& time) { pool_time_ = time; }
+  [[nodiscard]] const ProtectionIndex& get_protection_index() const { return protection_index_; }
+  void update_protection(VolumeId volume_id,
+                         const std::function<void(proto::VolumeProtection&)>& update);
+  [[nodiscard]] const Volume* find_deleted_volume(const std::string& uuid) const {
+    return find_by_id(protection_index_.find_deleted_id(uuid));
+  }
+  // Returns null unless command undeletes a volume of this pool.
+  [[nodiscard]] const Volume* find_undeleted_volume(const proto::Command& command) const {
+    return find_deleted_volume(command.protection().undelete_volume().uuid());
+  }
+  // Replaces a volume by a hidden clone that has its identity and attributes.
+  Operations retain_volume(VolumeId volume_id, proto::VolumeDeletion deletion);
+  Status undelete_volume(VolumeId volume_id,
+                         const proto::ProtectionCommand::UndeleteVolume& command,
+                         bool replaces_content_id);
 
   // The rest is for moves. A hidden volume has no name, and is reachable only by its ID.
   // Checks the limits for add_hidden_volume() of a volume that will get a name.
@@ -165,7 +208,6 @@ class VolumeCatalog {
   // Returns the volumes that the snapshot set names.
   [[nodiscard]] Result<std::vector<const Volume*>> find_snapshot_sources(
       const proto::Command::SnapshotSet& command) const;
-  [[nodiscard]] Status check_new_volume(const std::string& name, size_t new_volume_count) const;
   [[nodiscard]] Status check_volume_count(size_t new_volume_count) const;
   // Checks that each of the sources can get one more copy.
   [[nodiscard]] Status check_lineage_sizes(std::span<const Volume* const> sources) const;
@@ -173,6 +215,8 @@ class VolumeCatalog {
   Volume& add_volume(const std::string& name, const Volume& source);
   Volume& insert_volume(const Volume& volume);
   void leave_lineage(VolumeId lineage_id);
+  // For a new volume. source is null unless it is a clone.
+  void assign_origin(const Volume& volume, const Volume* source);
   [[nodiscard]] Uuid derive_uuid(VolumeId volume_id) const;
   void replace_content_id(Volume& volume);
 
@@ -188,6 +232,8 @@ class VolumeCatalog {
   absl::flat_hash_map<VolumeId, size_t> lineage_sizes_;    // By lineage ID.
   absl::flat_hash_map<std::string, IdSetDigest> digests_;  // By volume name.
   VolumePages pages_;
+  ProtectionIndex protection_index_;
+  std::optional<proto::PoolTime> pool_time_;
   size_t max_entry_count_ = kMaxVolumeCount;
   VolumeId last_volume_id_ = 0;
   uint64_t generation_ = 0;

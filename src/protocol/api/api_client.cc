@@ -19,10 +19,16 @@ Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerCo
     message.target +=
         fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_path_segment(value));
   }
-  message.headers["Authorization"] = "Bearer " + derive_token(config.principal, config.secret);
+  message.headers["Authorization"] =
+      "Bearer " +
+      (config.token.empty() ? derive_token(config.principal, config.secret) : config.token);
+  if (!config.caller.command.empty()) {
+    message.headers[kUserHeader] = encode_path_segment(config.caller.user);
+    message.headers[kCommandHeader] = encode_path_segment(config.caller.command);
+  }
   message.headers[kTimeoutHeader] = format_duration(request.timeout);
   if (request.method != "GET") {
-    message.headers[kRequestIdHeader] = request.id;
+    if (!request.id.empty()) message.headers[kRequestIdHeader] = request.id;
     message.headers["Content-Type"] = kJsonContentType;
     message.body = format_canonical_json(request.body);
   }
@@ -33,10 +39,9 @@ Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerCo
                     manager.address.to_string(), result.error().message);
 }
 
-}  // namespace
-
-Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
-  if (request.id.empty() && request.method != "GET") request.id = generate_random_hex(16);
+// Tries at most max_manager_count managers.
+Result<Json> send_to_managers(const ClusterConfig& config, const ApiRequest& request,
+                              size_t max_manager_count) {
   const Duration timeout = request.timeout + std::min(4 * request.timeout, kMaxResponseMargin);
   // A frozen manager accepts connections, so it would otherwise use up the whole timeout.
   std::vector<ManagerConfig> managers = config.managers;
@@ -45,6 +50,7 @@ Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
            send_to_manager(config, manager, {.path = "/v1/health"}, kProbeTimeout);
   };
   std::ranges::rotate(managers, std::ranges::find_if(managers, is_responsive));
+  managers.resize(std::min(managers.size(), max_manager_count));
 
   std::string failures;
   for (const ManagerConfig& manager : managers) {
@@ -56,6 +62,23 @@ Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
       ErrorCode::kUnavailable, "no manager answered: {}start one with `pairstore manager NODE`{}",
       failures,
       request.method == "GET" ? "" : "; one that has received the change may still apply it");
+}
+
+}  // namespace
+
+Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
+  if (request.id.empty() && request.method != "GET") request.id = generate_random_hex(16);
+  return send_to_managers(config, request, SIZE_MAX);
+}
+
+Result<Json> send_api_request_once(const ClusterConfig& config, const ApiRequest& request) {
+  return send_to_managers(config, request, 1);
+}
+
+Result<Json> send_manager_request(const ClusterConfig& config, const ManagerConfig& manager,
+                                  const ApiRequest& request, Duration timeout) {
+  const Result<ApiResponse> response = send_to_manager(config, manager, request, timeout);
+  return response ? parse_response(*response) : forward_error(response);
 }
 
 }  // namespace pairstore

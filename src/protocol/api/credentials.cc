@@ -31,6 +31,21 @@ std::string derive_token(const Principal& principal, std::string_view handshake_
          kHostTokenSeparator + token;
 }
 
+std::map<std::string, std::string> derive_host_secrets(std::string_view cluster_secret,
+                                                       const Principal& host, bool has_iqn) {
+  std::map<std::string, std::string> secrets{
+      {"secret", derive_handshake_key(cluster_secret, host)},
+      {"nvme_secret", derive_nvme_secret(cluster_secret, host, HostKeyUse::kNvmeHost)},
+      {"nvme_controller_secret",
+       derive_nvme_secret(cluster_secret, host, HostKeyUse::kNvmeController)}};
+  if (has_iqn) {  // Gateways of earlier releases refuse these keys.
+    secrets["iscsi_secret"] = derive_iscsi_secret(cluster_secret, host, HostKeyUse::kIscsiHost);
+    secrets["iscsi_target_secret"] =
+        derive_iscsi_secret(cluster_secret, host, HostKeyUse::kIscsiTarget);
+  }
+  return secrets;
+}
+
 std::string hash_token(std::string_view token) {
   Digest digest{};
   PAIRSTORE_CHECK(SHA256(get_bytes(token), token.size(), digest.data()) != nullptr);

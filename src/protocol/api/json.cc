@@ -14,6 +14,8 @@ std::string format_canonical_json(const Json& value) {
   return nlohmann::json::parse(format_json(value)).dump();
 }
 
+std::string make_valid_text(const std::string& text) { return Json::parse(format_json(text)); }
+
 Result<Json> parse_json_object(const std::string& text) {
   Json value = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (value.is_object()) return value;
@@ -46,6 +48,12 @@ std::optional<bool> ObjectReader::read_boolean(const std::string& key) {
       find_member(key, "true or false", [](const Json& value) { return value.is_boolean(); });
   if (member == nullptr) return std::nullopt;
   return member->get<bool>();
+}
+
+Json ObjectReader::read_object(const std::string& key) {
+  const Json* member =
+      find_member(key, "an object", [](const Json& value) { return value.is_object(); });
+  return member == nullptr ? Json::object() : *member;
 }
 
 Status ObjectReader::check_keys(std::initializer_list<std::string> required_keys) const {

@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 std::string format_json(const Json& value);
 // The same with sorted keys, so that equal objects give equal text.
 std::string format_canonical_json(const Json& value);
+// Replaces invalid UTF-8, which a protobuf string cannot hold.
+std::string make_valid_text(const std::string& text);
 Result<Json> parse_json_object(const std::string& text);
 
 // Reads the members of a JSON object, and keeps the first error. An absent or invalid member reads
@@ -27,6 +29,7 @@ class ObjectReader {
   std::vector<std::string> read_strings(const std::string& key);
   std::optional<uint64_t> read_count(const std::string& key);
   std::optional<bool> read_boolean(const std::string& key);
+  Json read_object(const std::string& key);
 
   // Returns the first error, or reports an unread member or a missing one of required_keys.
   Status check_keys(std::initializer_list<std::string> required_keys = {}) const;

@@ -4,12 +4,17 @@
 #include <map>
 
 #include "base/types.h"
+#include "config/cluster_config.h"
 #include "protocol/api/json.h"
+#include "protocol/api/roles.h"
 
 namespace pairstore {
 
 inline constexpr const char* kRequestIdHeader = "Idempotency-Key";
 inline constexpr const char* kTimeoutHeader = "Request-Timeout";
+// Percent-encoded, and only for the audit log. See proto::Caller.
+inline constexpr const char* kUserHeader = "Pairstore-User";
+inline constexpr const char* kCommandHeader = "Pairstore-Command";
 inline constexpr const char* kJsonContentType = "application/json";
 inline constexpr Duration kDefaultApiTimeout = std::chrono::seconds(15);  // Outlasts a takeover.
 inline constexpr Duration kMaxApiTimeout = std::chrono::minutes(2);
@@ -24,9 +29,12 @@ struct ApiRequest {
   // The query parameters. The server adds the variables in the route's path.
   std::map<std::string, std::string> parameters;
   std::string host_name;  // Set by the server if the client is a registered host.
-  // Set by the server: the name and the role of the bearer token.
-  std::string token_name;
-  std::string token_role;
+  // Set by the server. The token's name is empty for the cluster secret and for a host.
+  Caller caller;
+  Role role = Role::kAdministrator;
+  std::string token_id;  // Differs between two tokens that have had the same name.
+  // Set by the server if the client can repeat the request. Each attempt has its own.
+  std::string attempt_id;
 };
 
 struct ApiResponse {

@@ -1,19 +1,17 @@
 #include "protocol/api/volume_locator.h"
 
 #include <csignal>
-#include <future>
 
 #include "config/config_file.h"
 #include "config/topology.h"
 #include "protocol/api/api_client.h"
-#include "runtime/condition.h"
+#include "runtime/blocking_call.h"
 
 namespace pairstore {
 namespace {
 
 // Short, because a host can also ask the pools.
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(300);
-constexpr Duration kPollInterval = std::chrono::microseconds(500);
 
 constexpr std::array kPortalMembers{std::pair("nvme", &ControllerConfig::nvme_address),
                                     std::pair("iscsi", &ControllerConfig::iscsi_address)};
@@ -66,17 +64,6 @@ Result<std::vector<PoolLocator>> request_pools(const ClusterConfig& cluster) {
   return pools;
 }
 
-template <typename T>
-Task<Result<T>> run_request_on_thread(Clock& clock, std::function<Result<T>()> send_request) try {
-  auto response = std::async(std::launch::async, std::move(send_request));
-  while (response.wait_for(Duration::zero()) != std::future_status::ready) {
-    co_await sleep_for(clock, kPollInterval);
-  }
-  co_return response.get();
-} catch (const std::exception& error) {  // No thread can start, or Asio lacks a system call.
-  co_return make_error(ErrorCode::kUnavailable, "cannot ask a manager: {}", error.what());
-}
-
 Result<PoolLocator> request_location(const ClusterConfig& cluster, const std::string& name) {
   const Result<Json> location =
       send_host_request(cluster, make_resource_path("volumes", name, "/location"));
@@ -110,14 +97,15 @@ Json describe_location(const PoolLocator& pool) {
 
 Task<Result<PoolLocator>> locate_volume_with_manager(Clock& clock, const ClusterConfig& cluster,
                                                      std::string name) {
-  return run_request_on_thread<PoolLocator>(
-      clock, std::bind_front(request_location, std::cref(cluster), std::move(name)));
+  return run_blocking_call<PoolLocator>(
+      clock, "ask a manager",
+      std::bind_front(request_location, std::cref(cluster), std::move(name)));
 }
 
 Task<Result<std::vector<PoolLocator>>> list_pools_with_manager(Clock& clock,
                                                                const ClusterConfig& cluster) {
-  return run_request_on_thread<std::vector<PoolLocator>>(
-      clock, std::bind_front(request_pools, std::cref(cluster)));
+  return run_blocking_call<std::vector<PoolLocator>>(
+      clock, "ask a manager", std::bind_front(request_pools, std::cref(cluster)));
 }
 
 }  // namespace pairstore

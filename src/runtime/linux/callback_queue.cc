@@ -8,19 +8,11 @@ CallbackQueue::~CallbackQueue() {
   for (const Node* node = take_nodes(); node != nullptr;) delete std::exchange(node, node->next);
 }
 
-void CallbackQueue::push_callback(Callback<> callback) {
+void CallbackQueue::post_callback(Callback<> callback) {
   auto* node = new Node{.callback = std::move(callback), .next = nullptr};
   while (!newest_.compare_exchange_weak(node->next, node)) {
   }
-}
-
-void CallbackQueue::wake_blocked_loop() {
   if (is_loop_blocked_ && is_loop_blocked_.exchange(false)) wake_loop();
-}
-
-void CallbackQueue::clear_wakeups() const {
-  eventfd_t wakeup_count = 0;
-  eventfd_read(event_.get(), &wakeup_count);
 }
 
 void CallbackQueue::run_callbacks() {

@@ -20,13 +20,7 @@ class CallbackQueue {
 
   // For any thread. wake_loop() is async-signal-safe.
   void wake_loop() const { eventfd_write(event_.get(), 1); }
-  void post_callback(Callback<> callback) {
-    push_callback(std::move(callback));
-    wake_blocked_loop();
-  }
-  // A blocked loop runs callback only after something else has woken it.
-  void push_callback(Callback<> callback);
-  void wake_blocked_loop();
+  void post_callback(Callback<> callback);
   // True if the loop is blocked and has been given nothing to do.
   [[nodiscard]] bool is_loop_idle() const { return is_loop_blocked_ && !has_callbacks(); }
 
@@ -35,7 +29,6 @@ class CallbackQueue {
   [[nodiscard]] bool has_callbacks() const { return newest_.load() != nullptr; }
   // The loop may block only if has_callbacks() is false after it has set this flag.
   void set_loop_blocked(bool is_blocked) { is_loop_blocked_ = is_blocked; }
-  void clear_wakeups() const;
   void run_callbacks();
 
  private:

@@ -1,8 +1,10 @@
 #include "runtime/linux/disk_space.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <mutex>
@@ -44,6 +46,15 @@ SiblingDisks measure_sibling_disks(const std::filesystem::path& path,
 }
 
 }  // namespace
+
+std::optional<bool> is_path_in_memory(const std::string& path) {
+  std::error_code error;
+  struct statfs file_system{};
+  if (statfs(path.c_str(), &file_system) != 0) return std::nullopt;
+  // For a device, statfs() describes /dev, which is a tmpfs.
+  return !std::filesystem::is_block_file(path, error) &&
+         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC);
+}
 
 uint64_t measure_free_bytes(const std::string& path) {
   struct statvfs file_system{};

@@ -7,6 +7,9 @@ namespace pairstore {
 // Returns the free space of the file system that holds path, or UINT64_MAX if it is unknown.
 uint64_t measure_free_bytes(const std::string& path);
 
+// Implements FileSystem::is_in_memory().
+std::optional<bool> is_path_in_memory(const std::string& path);
+
 // Implements FileSystem::allocate_file().
 bool try_allocate_file(const std::string& path, uint64_t size_bytes);
 

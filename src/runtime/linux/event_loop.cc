@@ -13,8 +13,6 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kMaxBackgroundDuration = std::chrono::milliseconds(10);
-// Twice the interval at which an idle loop reports progress.
-constexpr Duration kMinStallDuration = std::chrono::milliseconds(50);
 // Enough for the first disk log writes after a takeover.
 constexpr size_t kInitialDiskBufferSize = 4 * kMiB;
 constexpr std::chrono::milliseconds kFailedWaitDelay(1);
@@ -30,9 +28,7 @@ void EventLoop::run_iteration(Duration max_wait) {
   wait_for_events(max_wait);
   // Read before the handlers run: a timeout that expires during a slow handler must not fire until
   // the input that arrived in the meantime has been read.
-  const TimePoint wake_time = get_time();
-  const Duration gap = wake_time - std::exchange(wake_time_, wake_time);
-  if (gap >= kMinStallDuration && on_stall_) on_stall_();
+  const TimePoint wake_time = wake_time_ = get_time();
   for (const epoll_event& event : ready_events_) {
     if (auto* source = static_cast<EventSource*>(event.data.ptr))
       source->handle_events(event.events);

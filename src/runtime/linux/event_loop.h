@@ -29,15 +29,11 @@ class EventLoop {
   // Waits for at most max_wait, then handles ready descriptors, runs timers and flushes output.
   void run_iteration(Duration max_wait);
 
-  // After a long gap between iterations, on_stall runs before any handler or timer.
-  void set_stall_handler(Callback<> on_stall) { on_stall_ = std::move(on_stall); }
-
   Clock& get_clock() { return timers_; }
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
   [[nodiscard]] Duration get_tick_delay(Duration interval) const {
     return timers_.get_tick_delay(interval);
   }
-  CallbackQueue& get_callback_queue() { return callbacks_; }
   // Thread-safe.
   [[nodiscard]] Duration get_busy_time() const {
     return busy_time_.load(std::memory_order_relaxed);
@@ -78,7 +74,6 @@ class EventLoop {
   BufferPool disk_buffer_pool_{&disk_buffer_arena_};
   TimerQueue timers_;
   PollPolicy poll_policy_;
-  Callback<> on_stall_;
   TimePoint wake_time_;
   std::atomic<Duration> busy_time_{};
   std::shared_ptr<IterationMeter> iteration_meter_ = std::make_shared<IterationMeter>();

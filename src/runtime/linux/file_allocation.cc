@@ -5,6 +5,7 @@
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -57,8 +58,11 @@ std::vector<UnreservedRange> list_unreserved_ranges(const FileDescriptor& file, 
   return ranges;
 }
 
-// Returns 0 if the type is unknown.
+// Returns the type of the file system that stores the file's data, or 0 if there is none or it is
+// unknown. For a device, fstatfs() describes /dev, which is a tmpfs.
 uint32_t get_file_system_type(const FileDescriptor& file) {
+  struct stat attributes{};
+  if (fstat(file.get(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) return 0;
   struct statfs file_system{};
   return fstatfs(file.get(), &file_system) == 0 ? static_cast<uint32_t>(file_system.f_type) : 0;
 }

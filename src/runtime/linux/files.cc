@@ -11,6 +11,7 @@
 
 #include "base/directory_sync.h"
 #include "runtime/linux/errno_error.h"
+#include "runtime/linux/file_allocation.h"
 #include "runtime/linux/mapped_file_monitor.h"
 #include "runtime/linux/mapping_faults.h"
 
@@ -35,6 +36,7 @@ class FileMapping final : public MappedRegion {
   FileMapping(FileDescriptor file, std::string path, uint64_t offset, MutableByteSpan bytes)
       : path_(std::move(path)),
         bytes_(bytes),
+        has_writeback_(!is_on_tmpfs(file)),
         monitor_(std::move(file), path_, offset + bytes.size()) {}
   ~FileMapping() override {
     prefault_thread_ = {};
@@ -52,6 +54,7 @@ class FileMapping final : public MappedRegion {
   [[nodiscard]] Status check_file() const override { return monitor_.get_status(); }
 
   void prefault(size_t offset, size_t length) override {
+    if (!has_writeback_) return;
     {
       const std::lock_guard lock(mutex_);
       prefault_range_ = bytes_.subspan(offset, length);
@@ -75,6 +78,7 @@ class FileMapping final : public MappedRegion {
 
   std::string path_;
   MutableByteSpan bytes_;
+  bool has_writeback_;  // Otherwise the pages stay writable after MAP_POPULATE.
   MappedFileMonitor monitor_;
   MappingFaultReporter fault_reporter_{path_, bytes_};
   std::mutex mutex_;

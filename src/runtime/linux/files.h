@@ -9,6 +9,7 @@ struct LockedFile {
   std::string path;
   FileDescriptor descriptor;
   uint64_t size_bytes = 0;
+  bool is_device = false;  // Its size cannot be set.
 };
 
 // Takes an exclusive flock() on file. Fails with kUnavailable if it stays locked for timeout.

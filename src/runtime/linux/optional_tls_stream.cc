@@ -32,7 +32,6 @@ class OptionalTlsStream final : public DetachableStream, private StreamHandler {
   [[nodiscard]] std::optional<uint64_t> get_key_id() const override {
     return stream_->get_key_id();
   }
-  [[nodiscard]] bool can_detach() const override { return !start_tls_ && stream_->can_detach(); }
   DetachedStream detach() override { return stream_->detach(); }
 
  private:
@@ -59,15 +58,14 @@ class OptionalTlsStream final : public DetachableStream, private StreamHandler {
 
 }  // namespace
 
-std::unique_ptr<DetachableStream> accept_tls_stream(EventLoop& loop,
-                                                    std::unique_ptr<TransportStream> transport,
-                                                    const std::shared_ptr<SSL_CTX>& context,
-                                                    const Address& server_address,
-                                                    TlsHandshaker& handshaker) {
+std::unique_ptr<DetachableStream> accept_tls_stream(
+    EventLoop& loop, std::unique_ptr<TransportStream> transport,
+    const std::shared_ptr<SSL_CTX>& context, const Address& server_address,
+    const std::shared_ptr<JobPool::Queue>& handshaker) {
   auto start_tls = [&loop, context, server_address,
-                    &handshaker](std::unique_ptr<TransportStream> stream) {
+                    handshaker](std::unique_ptr<TransportStream> stream) {
     return create_tls_stream(loop, std::move(stream), create_server_session(*context),
-                             server_address, &handshaker);
+                             server_address, handshaker);
   };
   if (!server_address.tls->find_pre_shared_key) return start_tls(std::move(transport));
   return std::make_unique<OptionalTlsStream>(std::move(transport), std::move(start_tls));

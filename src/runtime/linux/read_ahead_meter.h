@@ -9,9 +9,9 @@
 
 namespace pairstore {
 
-// Counts the input that the streams of one event loop and its I/O threads have received ahead of
-// their handlers: that of paused streams, and that on its way from an I/O thread. Receives shrink
-// as it grows, so it stays below 48 MiB plus a few kMinReceiveSize per stream. Thread-safe.
+// Counts the input that the paused streams of one event loop hold, on whichever thread they run.
+// Receives shrink as it grows, so it stays below 48 MiB plus a few kMinReceiveSize per stream.
+// Thread-safe.
 class ReadAheadMeter {
  public:
   // Per stream and iteration, which bounds how long one busy stream delays the others.
@@ -26,6 +26,7 @@ class ReadAheadMeter {
     Charge& operator=(const Charge&) = delete;
     ~Charge() { set_bytes(0); }
 
+    [[nodiscard]] const std::shared_ptr<ReadAheadMeter>& get_meter() const { return meter_; }
     [[nodiscard]] size_t get_bytes() const { return bytes_; }
     [[nodiscard]] size_t get_receive_size() const { return meter_->get_receive_size(); }
     void set_bytes(size_t bytes) {

@@ -4,7 +4,7 @@
 #include <netinet/in.h>
 
 #include "runtime/linux/socket.h"
-#include "runtime/linux/socket_reference.h"
+#include "runtime/linux/socket_state.h"
 
 namespace pairstore {
 namespace {

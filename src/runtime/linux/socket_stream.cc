@@ -1,14 +1,12 @@
 #include "runtime/linux/socket_stream.h"
 
 #include <absl/container/inlined_vector.h>
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <climits>
 
 #include "base/lifetime_guard.h"
-#include "runtime/linux/socket_reference.h"
+#include "runtime/linux/socket_state.h"
 #include "runtime/linux/traffic_counter.h"
 
 namespace pairstore {
@@ -33,7 +31,7 @@ class SocketStream final : public TransportStream, private EventSource {
         notification_timer_(loop.get_clock().create_timer([this] { notify_handler(); })) {}
 
   ~SocketStream() override {
-    if (can_detach() && output_.get_size() > 0) write_to_socket({});
+    if (state_ == State::kConnected && output_.get_size() > 0) write_to_socket({});
     stop_watching();
   }
 
@@ -55,25 +53,21 @@ class SocketStream final : public TransportStream, private EventSource {
     return start_watching(socket_.get(), EPOLLIN);
   }
 
-  [[nodiscard]] bool can_detach() const override {
-    return state_ == State::kConnected || state_ == State::kCloseDeferred;
-  }
-
   DetachedStream detach() override {
-    PAIRSTORE_CHECK(can_detach());
+    PAIRSTORE_CHECK(state_ == State::kConnected);
+    // The end of a handshake must not wait for the loop that resumes the stream.
+    if (is_writable() && output_.get_size() > 0) write_to_socket({});
     state_ = State::kClosed;
     stop_watching();
     return {.socket = std::move(socket_),
             .server_address = server_address_,
             .input = copy_bytes(input_->get_bytes()),
             .output = copy_bytes(output_.get_bytes()),
-            .has_lost_output = has_lost_output_};
+            .read_ahead_meter = read_ahead_.get_meter()};
   }
 
   Status adopt_detached_socket(DetachedStream detached) {
     is_paused_ = true;
-    defers_close_ = detached.defers_close;
-    has_lost_output_ = detached.has_lost_output;
     input_->append_bytes(detached.input);
     update_read_ahead();
     output_.append_bytes(detached.output);
@@ -115,35 +109,9 @@ class SocketStream final : public TransportStream, private EventSource {
 
   [[nodiscard]] bool is_closed_by_peer() const override { return has_hung_up(socket_); }
 
-  // A peer that closes with unread input sets ECONNRESET, and then SIOCOUTQ drops to 0.
-  [[nodiscard]] bool has_peer_read_all_output() override {
-    if (state_ == State::kClosed || has_lost_output_) return !has_lost_output_;
-    int unread_bytes = 0;
-    if (server_address_.port != 0 || output_.get_size() > 0 ||
-        ioctl(socket_.get(), SIOCOUTQ, &unread_bytes) != 0 || unread_bytes > 0) {
-      return false;
-    }
-    has_lost_output_ = get_connect_error(socket_) != 0;
-    return !has_lost_output_;
-  }
-
   [[nodiscard]] std::string get_peer_host() const override {
     SocketAddress peer;
     return getpeername(socket_.get(), peer.get(), &peer.size) == 0 ? peer.format_host() : "";
-  }
-
-  [[nodiscard]] pid_t get_peer_process_id() const {
-    ucred peer{};
-    socklen_t size = sizeof(peer);
-    return getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
-  }
-
-  [[nodiscard]] FileDescriptor open_peer_pidfd() const {
-    constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD, which the headers of Debian 12 lack.
-    int pidfd = -1;
-    socklen_t size = sizeof(pidfd);
-    const int result = getsockopt(socket_.get(), SOL_SOCKET, kPeerPidfdOption, &pidfd, &size);
-    return FileDescriptor(result == 0 ? pidfd : -1);
   }
 
   void set_reading_paused(bool is_paused) override {
@@ -158,8 +126,7 @@ class SocketStream final : public TransportStream, private EventSource {
     kConnecting,     // Resolving the address, or waiting for connect().
     kConnectFailed,  // notification_timer_ will report connect_failure_.
     kConnected,
-    kCloseDeferred,  // See DetachedStream::defers_close.
-    kClosed,         // handle_close() has been called.
+    kClosed,  // handle_close() has been called.
   };
 
   // new_size is that of the output queue if the send had written nothing to the socket.
@@ -249,7 +216,10 @@ class SocketStream final : public TransportStream, private EventSource {
   }
 
   void read_from_socket() {
-    const MutableByteSpan space = input_->prepare_bytes(read_ahead_.get_receive_size());
+    // TLS delivers nothing of an incomplete record, so small receives of its rest save no memory.
+    const size_t record_size = server_address_.tls ? TlsRecordLayer::kMaxContentSize : 0;
+    const MutableByteSpan space = input_->prepare_bytes(std::max(
+        read_ahead_.get_receive_size(), record_size - std::min(record_size, input_->get_size())));
     const ssize_t result = recv(socket_.get(), space.data(), space.size(), 0);
     const int error_number = errno;
     input_->commit_bytes(std::max<ssize_t>(result, 0));
@@ -259,8 +229,6 @@ class SocketStream final : public TransportStream, private EventSource {
     } else if (result == 0) {
       report_close("closed by the peer");
     } else if (error_number != EAGAIN) {
-      has_lost_output_ = true;
-      if (defers_close_) shutdown(socket_.get(), SHUT_RDWR);  // So that the error is permanent.
       report_close(describe_errno(error_number));
     }
   }
@@ -319,15 +287,9 @@ class SocketStream final : public TransportStream, private EventSource {
   }
 
   void report_close(std::string_view cause) {
-    if (defers_close_) {
-      state_ = State::kCloseDeferred;
-      stop_watching();
-      return;
-    }
     const Error error{ErrorCode::kUnavailable,
                       fmt::format("connection to {} {}: {}", server_address_.to_string(),
                                   state_ == State::kConnected ? "ended" : "failed", cause)};
-    has_lost_output_ = !has_peer_read_all_output();
     state_ = State::kClosed;
     close_socket();
     notification_timer_->cancel();
@@ -351,8 +313,6 @@ class SocketStream final : public TransportStream, private EventSource {
   SocketSampler* sampler_ = nullptr;  // Set by start_connecting().
   std::unique_ptr<Timer> notification_timer_;
   State state_ = State::kConnecting;
-  bool defers_close_ = false;
-  bool has_lost_output_ = false;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   bool is_drain_expected_ = false;
@@ -381,14 +341,6 @@ Result<std::unique_ptr<TransportStream>> adopt_socket_stream(EventLoop& loop, Fi
   auto stream = std::make_unique<SocketStream>(loop, listen_address);
   if (auto status = stream->adopt_socket(std::move(socket)); !status) return forward_error(status);
   return stream;
-}
-
-pid_t get_peer_process_id(const Stream& stream) {
-  return dynamic_cast<const SocketStream&>(stream).get_peer_process_id();
-}
-
-FileDescriptor open_peer_pidfd(const Stream& stream) {
-  return dynamic_cast<const SocketStream&>(stream).open_peer_pidfd();
 }
 
 Result<std::unique_ptr<TransportStream>> adopt_detached_socket(EventLoop& loop,

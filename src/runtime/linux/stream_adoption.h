@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/linux/socket_stream.h"
 #include "runtime/linux/tls_stream.h"
 
@@ -8,6 +10,9 @@ namespace pairstore {
 // Continues a connection on loop. The stream is paused.
 inline Result<std::unique_ptr<DetachableStream>> adopt_detached_stream(EventLoop& loop,
                                                                        DetachedStream detached) {
+  const absl::Cleanup restore_meter = [&loop, meter = loop.get_read_ahead_meter()] {
+    loop.set_read_ahead_meter(meter);
+  };
   if (detached.read_ahead_meter) loop.set_read_ahead_meter(detached.read_ahead_meter);
   if (!detached.tls_records) return adopt_detached_socket(loop, std::move(detached));
   auto transport = adopt_detached_socket(loop, {.socket = std::move(detached.socket),

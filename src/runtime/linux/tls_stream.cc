@@ -4,6 +4,7 @@
 
 #include "base/lifetime_guard.h"
 #include "runtime/tls/pre_shared_keys.h"
+#include "runtime/tls/tls_contexts.h"
 
 namespace pairstore {
 namespace {
@@ -14,6 +15,34 @@ constexpr size_t kMinDirectSendSize = 4 * kKiB;
 constexpr int kMaxRecordCount = 128;
 // The transport and the handler get about this much at a time, while it is in the L2 cache.
 constexpr size_t kBatchSize = 64 * kKiB;
+
+// One call of SSL_do_handshake().
+struct HandshakeStep final : JobPool::Job {
+  void run(Runtime& /*runtime*/) override { run_handshake(); }
+  void complete() override { on_complete(); }
+
+  void run_handshake() {
+    BIO* input_bio = BIO_new(BIO_s_mem());
+    BIO* output_bio = BIO_new(BIO_s_mem());
+    PAIRSTORE_CHECK(input_bio != nullptr && output_bio != nullptr);
+    SSL_set_bio(session.get(), input_bio, output_bio);
+    BIO_write(input_bio, input.data(), static_cast<int>(input.size()));
+    const int result = SSL_do_handshake(session.get());
+    if (result != 1 && SSL_get_error(session.get(), result) != SSL_ERROR_WANT_READ) {
+      failure = describe_tls_failure(*session);
+    }
+    consumed_size = input.size() - BIO_ctrl_pending(input_bio);
+    output.resize(BIO_ctrl_pending(output_bio));
+    BIO_read(output_bio, output.data(), static_cast<int>(output.size()));
+  }
+
+  OpenSslHandle<SSL> session;
+  Bytes input;
+  Callback<> on_complete;
+  size_t consumed_size = 0;
+  Bytes output;
+  std::optional<std::string> failure;
+};
 
 // OpenSSL runs the handshake, and a TlsRecordLayer everything after it.
 class TlsStream final : public DetachableStream, private StreamHandler {
@@ -29,16 +58,13 @@ class TlsStream final : public DetachableStream, private StreamHandler {
     transport_->set_handler(*this);
   }
 
-  void start_handshake(OpenSslHandle<SSL> session, TlsHandshaker* handshaker) {
+  void start_handshake(OpenSslHandle<SSL> session,
+                       const std::shared_ptr<JobPool::Queue>& handshaker) {
     handshaker_ = handshaker;
-    if (handshaker == nullptr) {
-      // Sends the ClientHello. Without one, the caller's handshake timeout ends the connection.
-      TlsHandshaker::Step step{.session = std::move(session)};
-      TlsHandshaker::run_handshake_step(step);
-      transport_->send(std::array{ByteSpan(step.output)});
-      session = std::move(step.session);
-    }
     session_ = std::move(session);
+    // Requests handle_drain() once the transport has connected. Hosts try a dead controller several
+    // times per second, and a key share costs more than the rest of such an attempt.
+    if (handshaker == nullptr) transport_->send({});
   }
 
   void continue_session(DetachedStream detached) {
@@ -48,8 +74,6 @@ class TlsStream final : public DetachableStream, private StreamHandler {
     input_->append_bytes(detached.input);
     update_read_ahead();
   }
-
-  [[nodiscard]] bool can_detach() const override { return records_ && handshake_input_size_ == 0; }
 
   DetachedStream detach() override {
     flush_output();
@@ -105,14 +129,18 @@ class TlsStream final : public DetachableStream, private StreamHandler {
   // complete at once.
   void start_handshake_step(ByteSpan data) {
     transport_->set_reading_paused(true);
-    handshake_step_ = std::make_shared<TlsHandshaker::Step>(TlsHandshaker::Step{
-        .session = std::move(session_),
-        .input = copy_bytes(data.first(std::min(data.size(), TlsRecordLayer::kMaxContentSize))),
-        .on_complete = [this] { finish_handshake_step(); }});
+    // Only the first step has public-key operations.
+    const JobPool::Order order = SSL_in_before(session_.get()) == 1 ? JobPool::Order::kNewestFirst
+                                                                    : JobPool::Order::kOldestFirst;
+    handshake_step_ = std::make_shared<HandshakeStep>();
+    handshake_step_->session = std::move(session_);
+    handshake_step_->input =
+        copy_bytes(data.first(std::min(data.size(), TlsRecordLayer::kMaxContentSize)));
+    handshake_step_->on_complete = [this] { finish_handshake_step(); };
     if (handshaker_ != nullptr) {
-      handshaker_->start_step(handshake_step_);
+      handshaker_->submit_job(handshake_step_, order);
     } else {
-      TlsHandshaker::run_handshake_step(*handshake_step_);
+      handshake_step_->run_handshake();
       finish_handshake_step();
     }
   }
@@ -228,7 +256,19 @@ class TlsStream final : public DetachableStream, private StreamHandler {
     }
   }
 
+  // Without one, the caller's handshake timeout ends the connection.
+  void send_client_hello() {
+    HandshakeStep step;
+    step.session = std::move(session_);
+    step.run_handshake();
+    session_ = std::move(step.session);
+    transport_->send(std::array{ByteSpan(step.output)});
+  }
+
   void handle_drain() override {
+    if (handshaker_ == nullptr && session_ && SSL_in_before(session_.get()) == 1) {
+      send_client_hello();
+    }
     if (records_ && output_.get_size() == 0) handler_->handle_drain();
   }
 
@@ -247,8 +287,8 @@ class TlsStream final : public DetachableStream, private StreamHandler {
 
   std::unique_ptr<TransportStream> transport_;  // Null once handle_close() has been called.
   OpenSslHandle<SSL> session_;                  // Null except between the handshake's steps.
-  TlsHandshaker* handshaker_ = nullptr;         // Null for a client.
-  std::shared_ptr<TlsHandshaker::Step> handshake_step_;
+  std::shared_ptr<JobPool::Queue> handshaker_;  // Null for a client.
+  std::shared_ptr<HandshakeStep> handshake_step_;
   size_t handshake_input_size_ = 0;  // What the last step has read of the transport's input.
   std::unique_ptr<TlsRecordLayer> records_;  // Null unless the connection is established.
   std::optional<uint64_t> key_id_;
@@ -265,11 +305,9 @@ class TlsStream final : public DetachableStream, private StreamHandler {
 
 }  // namespace
 
-std::unique_ptr<DetachableStream> create_tls_stream(EventLoop& loop,
-                                                    std::unique_ptr<TransportStream> transport,
-                                                    OpenSslHandle<SSL> session,
-                                                    const Address& server_address,
-                                                    TlsHandshaker* handshaker) {
+std::unique_ptr<DetachableStream> create_tls_stream(
+    EventLoop& loop, std::unique_ptr<TransportStream> transport, OpenSslHandle<SSL> session,
+    const Address& server_address, const std::shared_ptr<JobPool::Queue>& handshaker) {
   auto stream = std::make_unique<TlsStream>(loop, std::move(transport), server_address);
   stream->start_handshake(std::move(session), handshaker);
   return stream;

@@ -1,11 +1,13 @@
 #include "runtime/linux/uring_disk_file.h"
 
+#include <fcntl.h>
 #include <liburing.h>
 #include <unistd.h>
 
 #include <deque>
 
 #include "base/lifetime_guard.h"
+#include "runtime/linux/block_devices.h"
 #include "runtime/linux/disk_space.h"
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/file_allocation.h"
@@ -105,6 +107,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
   Status watch_completions() { return start_watching(ring_.ring_fd, EPOLLIN); }
 
   [[nodiscard]] uint64_t get_size() const override { return file_.size_bytes; }
+  [[nodiscard]] const LockedFile& get_locked_file() const { return file_; }
 
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) override {
     start_operation({.type = OperationType::kRead,
@@ -132,6 +135,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
 
   Status extend(uint64_t size_bytes, DiskAllocation allocation) override {
     if (Status status = check_intact(); !status) return status;
+    if (file_.is_device) return adopt_device_size(size_bytes);
     const uint64_t new_size = std::max(size_bytes, file_.size_bytes);
     if (allocation != DiskAllocation::kSparse) {
       if (Status status = reserve_disk_space(file_, new_size, allocation); !status) return status;
@@ -148,6 +152,13 @@ class UringDiskFile final : public DiskFile, private EventSource {
   }
 
  private:
+  Status adopt_device_size(uint64_t min_size_bytes) {
+    const Result<uint64_t> size_bytes = measure_device_size(file_);
+    if (!size_bytes) return forward_error(size_bytes);
+    file_.size_bytes = std::max(file_.size_bytes, *size_bytes);
+    return DiskFile::extend(min_size_bytes, DiskAllocation::kSparse);
+  }
+
   Status set_size(uint64_t size_bytes) {
     const int descriptor = file_.descriptor.get();
     if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0 || fsync(descriptor) != 0) {
@@ -163,25 +174,47 @@ class UringDiskFile final : public DiskFile, private EventSource {
     PAIRSTORE_CHECK(operation.length % kBlockSize == 0);
     PAIRSTORE_CHECK(operation.offset <= get_size());
     PAIRSTORE_CHECK(operation.length <= get_size() - operation.offset);
-    if (!is_in_memory_ || operation.type == OperationType::kRead) {
-      operation.buffer = buffer_pool_.acquire_buffer(operation.length);
-    }
     if (is_in_memory_) {
-      NextStep step = file_status_ ? NextStep::kContinue : NextStep::kFinish;
-      while (step != NextStep::kFinish) {
-        const int result = execute_directly(file_.descriptor.get(), operation, data);
-        step = operation.progress.record_result(result, operation.length);
-      }
-      direct_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
+      if (operation.type != OperationType::kRead) transfer_directly(operation, data);
+      direct_operations_.push_back(std::move(operation));
       if (!completion_timer_->is_pending()) completion_timer_->start(kYieldDelay);
       return;
     }
+    operation.buffer = buffer_pool_.acquire_buffer(operation.length);
     std::copy_n(data.data(), data.size(), operation.buffer.get());
     queued_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
     schedule_flush();
   }
 
-  void complete_direct_operations() { run_callbacks(std::exchange(direct_operations_, {})); }
+  void transfer_directly(Operation& operation, ByteSpan data) {
+    NextStep step = file_status_ ? NextStep::kContinue : NextStep::kFinish;
+    while (step != NextStep::kFinish) {
+      const int result = execute_directly(file_.descriptor.get(), operation, data);
+      step = operation.progress.record_result(result, operation.length);
+    }
+  }
+
+  // Each read runs just before its callback, so all use one buffer, which stays in the CPU's cache.
+  void complete_direct_operations() {
+    if (file_status_) file_status_ = check_file_intact(file_);
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
+    std::vector<Operation> operations = std::exchange(direct_operations_, {});
+    for (Operation& operation : operations) {
+      if (operation.type == OperationType::kRead) {
+        operation.buffer = buffer_pool_.acquire_buffer(operation.length);
+        transfer_directly(operation, {});
+      }
+      run_callback(operation, get_result(operation));
+      if (lifetime.expired()) return;
+      operation.buffer.reset();
+    }
+    operations.clear();
+    if (direct_operations_.empty()) direct_operations_.swap(operations);  // Keeps the capacity.
+  }
+
+  [[nodiscard]] Status get_result(const Operation& operation) const {
+    return file_status_ ? check_result(operation, file_.path) : file_status_;
+  }
 
   void queue_delayed_operations() {
     for (auto& operation : std::exchange(delayed_operations_, {})) {
@@ -225,7 +258,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
     const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     for (const auto& operation : operations) {
       if (lifetime.expired()) return;
-      run_callback(*operation, file_status_ ? check_result(*operation, file_.path) : file_status_);
+      run_callback(*operation, get_result(*operation));
     }
   }
 
@@ -265,12 +298,25 @@ class UringDiskFile final : public DiskFile, private EventSource {
   // io_uring passes each operation on tmpfs to a kernel thread, although none can wait for a
   // device.
   bool is_in_memory_;
-  std::vector<std::unique_ptr<Operation>> direct_operations_;  // Executed, and not reported yet.
+  std::vector<Operation> direct_operations_;  // Not reported yet. All but the reads are executed.
   std::unique_ptr<Timer> completion_timer_;
   std::vector<std::unique_ptr<Operation>> delayed_operations_;  // They wait for retry_timer_.
   std::unique_ptr<Timer> retry_timer_;
   LifetimeGuard lifetime_;
 };
+
+Result<std::unique_ptr<DiskFile>> create_uring_disk_file(EventLoop& loop, LockedFile file) {
+  io_uring ring{};
+  if (const int result = io_uring_queue_init(kQueueDepth, &ring, 0); result < 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot create an io_uring for {}: {}; check the sysctl "
+                      "kernel.io_uring_disabled, the seccomp profile and `ulimit -l`",
+                      file.path, describe_errno(-result));
+  }
+  auto disk_file = std::make_unique<UringDiskFile>(loop, std::move(file), ring);
+  if (auto status = disk_file->watch_completions(); !status) return forward_error(status);
+  return disk_file;
+}
 
 }  // namespace
 
@@ -278,16 +324,23 @@ Result<std::unique_ptr<DiskFile>> open_uring_disk_file(EventLoop& loop, const st
                                                        uint64_t size_if_created) {
   auto file = open_locked_file(path, size_if_created);
   if (!file) return forward_error(file);
-  io_uring ring{};
-  if (const int result = io_uring_queue_init(kQueueDepth, &ring, 0); result < 0) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot create an io_uring for {}: {}; check the sysctl "
-                      "kernel.io_uring_disabled, the seccomp profile and `ulimit -l`",
-                      path, describe_errno(-result));
-  }
-  auto disk_file = std::make_unique<UringDiskFile>(loop, std::move(*file), ring);
-  if (auto status = disk_file->watch_completions(); !status) return forward_error(status);
-  return disk_file;
+  return create_uring_disk_file(loop, std::move(*file));
+}
+
+Result<std::unique_ptr<DiskFile>> open_uring_device(EventLoop& loop, const std::string& path,
+                                                    DeviceAccess access) {
+  auto device = open_block_device(path, access);
+  if (!device) return forward_error(device);
+  return create_uring_disk_file(loop, std::move(*device));
+}
+
+Result<std::unique_ptr<DiskFile>> duplicate_uring_disk_file(EventLoop& loop, const DiskFile& file) {
+  const LockedFile& original = dynamic_cast<const UringDiskFile&>(file).get_locked_file();
+  // Unlike a second open(), this holds the lock until the last operation on either handle has
+  // ended.
+  FileDescriptor descriptor(fcntl(original.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+  if (descriptor.get() < 0) return make_errno_error("duplicate the descriptor of", original.path);
+  return create_uring_disk_file(loop, {original.path, std::move(descriptor), original.size_bytes});
 }
 
 }  // namespace pairstore

@@ -11,5 +11,10 @@ namespace pairstore {
 // Destroying the DiskFile blocks until the kernel has finished its operations.
 Result<std::unique_ptr<DiskFile>> open_uring_disk_file(EventLoop& loop, const std::string& path,
                                                        uint64_t size_if_created);
+// Implements FileSystem::open_device() in the same way.
+Result<std::unique_ptr<DiskFile>> open_uring_device(EventLoop& loop, const std::string& path,
+                                                    DeviceAccess access);
+// Implements FileSystem::duplicate_disk_file().
+Result<std::unique_ptr<DiskFile>> duplicate_uring_disk_file(EventLoop& loop, const DiskFile& file);
 
 }  // namespace pairstore

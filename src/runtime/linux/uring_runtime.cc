@@ -5,10 +5,11 @@
 
 #include <fstream>
 
+#include "runtime/linux/block_devices.h"
+#include "runtime/linux/core_count.h"
 #include "runtime/linux/disk_space.h"
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/files.h"
-#include "runtime/linux/io_thread_group.h"
 #include "runtime/linux/optional_tls_stream.h"
 #include "runtime/linux/random_source.h"
 #include "runtime/linux/socket_listener.h"
@@ -41,20 +42,26 @@ Result<uint64_t> read_boot_id() {
   return boot_id;
 }
 
+struct PortableSocket final : PortableStream {
+  explicit PortableSocket(DetachedStream stream) : detached(std::move(stream)) {}
+
+  DetachedStream detached;
+};
+
 class LinuxRuntime final : public UringRuntime {
  public:
   LinuxRuntime(FileDescriptor epoll, FileDescriptor wake_event, uint64_t boot_id,
                RandomSource random_source)
       : callback_queue_(std::make_shared<CallbackQueue>(std::move(wake_event))),
         loop_(std::move(epoll), *callback_queue_),
-        wakeup_source_(loop_, *callback_queue_),
+        wakeup_source_(loop_),
         resolver_(callback_queue_),
         boot_id_(boot_id),
         random_source_(random_source) {}
 
   Status prepare_loop() {
     if (Status status = loop_.check_wait_support(); !status) return status;
-    return wakeup_source_.watch_queue();
+    return wakeup_source_.watch_queue(*callback_queue_);
   }
 
   void run() override {
@@ -101,10 +108,6 @@ class LinuxRuntime final : public UringRuntime {
     return loop_.get_tick_delay(interval);
   }
 
-  void enable_io_threads(IoThreadOptions options) override {
-    if (options.thread_count > 0 && !io_threads_) io_threads_.emplace(*this, loop_, options);
-  }
-
   std::vector<ConnectionSample> sample_connections() override { return sampler_.sample_sockets(); }
   std::vector<TrafficSample> sample_process_traffic() override { return sample_traffic_counters(); }
 
@@ -118,10 +121,8 @@ class LinuxRuntime final : public UringRuntime {
       return create_failed_stream(loop_, address, "cannot start TLS: " + take_openssl_error());
     }
     auto socket = connect_socket_stream(loop_, resolver_, sampler_, address);
-    return share_with_io_threads(
-        session ? create_tls_stream(loop_, std::move(socket), std::move(session), address)
-                : std::move(socket),
-        /*is_paused=*/false);
+    if (!session) return socket;
+    return create_tls_stream(loop_, std::move(socket), std::move(session), address);
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address,
@@ -129,14 +130,13 @@ class LinuxRuntime final : public UringRuntime {
     Result<OpenSslHandle<SSL_CTX>> context;
     if (address.tls) context = create_server_context(*address.tls);
     if (!context) return forward_error(context);
-    auto accept_stream =
-        [this, address, context = std::shared_ptr(std::move(*context)),
-         on_accept = std::move(on_accept)](std::unique_ptr<TransportStream> socket) mutable {
-          on_accept(share_with_io_threads(
-              context ? accept_tls_stream(loop_, std::move(socket), context, address, handshaker_)
-                      : std::move(socket),
-              /*is_paused=*/false));
-        };
+    // Each listener has its own queue of handshakes, so that hosts cannot delay the partner.
+    auto accept_stream = [this, address, context = std::shared_ptr(std::move(*context)),
+                          queue = handshaker_.create_queue(), on_accept = std::move(on_accept)](
+                             std::unique_ptr<TransportStream> socket) mutable {
+      on_accept(context ? accept_tls_stream(loop_, std::move(socket), context, address, queue)
+                        : std::move(socket));
+    };
     return listen_on_socket(loop_, sampler_, address, std::move(accept_stream));
   }
 
@@ -151,9 +151,25 @@ class LinuxRuntime final : public UringRuntime {
   }
 
   Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) override {
-    auto stream = adopt_detached_stream(loop_, std::move(detached));
-    if (!stream) return forward_error(stream);
-    return share_with_io_threads(std::move(*stream), /*is_paused=*/true);
+    return adopt_detached_stream(loop_, std::move(detached));
+  }
+
+  std::unique_ptr<PortableStream> release_stream(std::unique_ptr<Stream>& stream) override {
+    if (auto* decorator = dynamic_cast<StreamDecorator*>(stream.get())) {
+      std::unique_ptr<Stream>* inner = decorator->find_inner_stream();
+      return inner != nullptr ? release_stream(*inner) : nullptr;
+    }
+    return std::make_unique<PortableSocket>(detach_stream(std::move(stream)));
+  }
+
+  Result<std::unique_ptr<Stream>> resume_stream(std::unique_ptr<PortableStream> stream) override {
+    return adopt_stream(std::move(dynamic_cast<PortableSocket&>(*stream).detached));
+  }
+
+  void monitor_stream(PortableStream& stream) override {
+    DetachedStream& detached = dynamic_cast<PortableSocket&>(stream).detached;
+    sampler_.add_accepted_socket(detached.socket, detached.server_address);
+    detached.read_ahead_meter = loop_.get_read_ahead_meter();
   }
 
   [[nodiscard]] uint64_t get_read_ahead_bytes() const override {
@@ -165,9 +181,27 @@ class LinuxRuntime final : public UringRuntime {
     return open_uring_disk_file(loop_, path, size_if_created);
   }
 
+  Result<std::unique_ptr<DiskFile>> duplicate_disk_file(const DiskFile& file) override {
+    return duplicate_uring_disk_file(loop_, file);
+  }
+
+  [[nodiscard]] std::vector<std::string> list_devices(
+      const std::vector<std::string>& patterns) const override {
+    return expand_device_patterns(patterns);
+  }
+
+  Result<std::unique_ptr<DiskFile>> open_device(const std::string& path,
+                                                DeviceAccess access) override {
+    return open_uring_device(loop_, path, access);
+  }
+
   Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
                                                  size_t length) override {
     return map_file_range(path, offset, length);
+  }
+
+  [[nodiscard]] std::optional<bool> is_in_memory(const std::string& path) const override {
+    return is_path_in_memory(path);
   }
 
   [[nodiscard]] uint64_t get_free_bytes(const std::string& directory) const override {
@@ -197,23 +231,25 @@ class LinuxRuntime final : public UringRuntime {
     return start_worker_thread(*this, std::move(*worker));
   }
 
+  std::unique_ptr<WorkerLoop> share_worker(WorkerLoop& worker) override {
+    auto& runtime = dynamic_cast<LinuxRuntime&>(worker.get_runtime());
+    workers_.add_worker(runtime.progress_for_parent_, runtime.loop_.get_iteration_meter(),
+                        get_time());
+    return share_worker_thread(*this, runtime);
+  }
+
  private:
   class WakeupSource final : private EventSource {
    public:
-    WakeupSource(EventLoop& loop, CallbackQueue& queue) : EventSource(loop), queue_(queue) {}
-    Status watch_queue() { return start_watching(queue_.get_descriptor(), EPOLLIN); }
+    using EventSource::EventSource;
+    // Edge-triggered: each write to an eventfd is an event, so its counter is never read.
+    Status watch_queue(const CallbackQueue& queue) {
+      return start_watching(queue.get_descriptor(), EPOLLIN | EPOLLET);
+    }
 
    private:
-    void handle_events(uint32_t /*epoll_events*/) override { queue_.clear_wakeups(); }
-
-    CallbackQueue& queue_;
+    void handle_events(uint32_t /*epoll_events*/) override {}
   };
-
-  std::unique_ptr<Stream> share_with_io_threads(std::unique_ptr<DetachableStream> stream,
-                                                bool is_paused) {
-    if (!io_threads_) return stream;
-    return io_threads_->add_stream(std::move(stream), is_paused);
-  }
 
   // Returns how long the loop may block without being taken for hung.
   Duration prepare_wait() {
@@ -227,7 +263,6 @@ class LinuxRuntime final : public UringRuntime {
 
   void run_iteration(Duration max_wait) {
     loop_.run_iteration(max_wait);
-    if (io_threads_) io_threads_->place_streams();
     if (progress_counter_ != nullptr && get_wake_time() >= next_progress_time_) report_progress();
   }
 
@@ -249,8 +284,7 @@ class LinuxRuntime final : public UringRuntime {
   TimePoint next_progress_time_;
   WorkerMonitor workers_;
   std::shared_ptr<WorkerMonitor::Progress> progress_for_parent_;  // Null unless it is a worker.
-  std::optional<IoThreadGroup> io_threads_;
-  TlsHandshaker handshaker_{*this};
+  JobPool handshaker_{*this, "handshake", count_available_cores()};
 };
 
 }  // namespace

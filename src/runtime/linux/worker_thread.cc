@@ -6,29 +6,50 @@
 namespace pairstore {
 namespace {
 
-class WorkerThread final : public WorkerLoop {
+class WorkerHandle : public WorkerLoop {
  public:
-  WorkerThread(UringRuntime& parent, std::unique_ptr<UringRuntime> worker)
-      : parent_(parent), worker_(std::move(worker)), thread_([this] { worker_->run(); }) {
-    pthread_setname_np(thread_.native_handle(), "worker");
-  }
-  ~WorkerThread() override { worker_->stop(); }
+  WorkerHandle(UringRuntime& parent, UringRuntime& worker) : parent_(parent), worker_(worker) {}
 
-  void post_to_worker(Callback<> callback) override { worker_->post(std::move(callback)); }
+  void post_to_worker(Callback<> callback) final { worker_.post(std::move(callback)); }
 
-  void run_on_worker(absl::FunctionRef<void()> function) override {
+  void run_on_worker(absl::FunctionRef<void()> function) final {
     std::packaged_task<void()> task(function);
     const std::future<void> result = task.get_future();
-    worker_->post(std::move(task));
+    worker_.post(std::move(task));
     result.wait();
   }
 
-  void post_to_parent(Callback<> callback) override { parent_.post(std::move(callback)); }
-  Runtime& get_runtime() override { return *worker_; }
+  [[nodiscard]] Duration get_busy_time() const final { return worker_.get_busy_time(); }
+  void post_to_parent(Callback<> callback) final { parent_.post(std::move(callback)); }
+  Runtime& get_runtime() final { return worker_; }
 
  private:
   UringRuntime& parent_;
-  std::unique_ptr<UringRuntime> worker_;
+  UringRuntime& worker_;
+};
+
+class SharedWorker final : public WorkerHandle {
+ public:
+  using WorkerHandle::WorkerHandle;
+  ~SharedWorker() override {
+    run_on_worker([] {});
+  }
+};
+
+class WorkerThread final : public WorkerHandle {
+ public:
+  WorkerThread(UringRuntime& parent, std::unique_ptr<UringRuntime> worker)
+      : WorkerHandle(parent, *worker),
+        runtime_(std::move(worker)),
+        thread_([this] { runtime_->run(); }) {
+    set_name("worker");
+  }
+  ~WorkerThread() override { runtime_->stop(); }
+
+  void set_name(const char* name) override { pthread_setname_np(thread_.native_handle(), name); }
+
+ private:
+  std::unique_ptr<UringRuntime> runtime_;
   std::jthread thread_;
 };
 
@@ -39,6 +60,10 @@ Result<std::unique_ptr<WorkerLoop>> start_worker_thread(UringRuntime& parent,
   return std::make_unique<WorkerThread>(parent, std::move(worker));
 } catch (const std::system_error& error) {
   return make_error(ErrorCode::kUnavailable, "cannot start a thread: {}", error.what());
+}
+
+std::unique_ptr<WorkerLoop> share_worker_thread(UringRuntime& parent, UringRuntime& worker) {
+  return std::make_unique<SharedWorker>(parent, worker);
 }
 
 }  // namespace pairstore

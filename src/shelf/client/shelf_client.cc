@@ -15,18 +15,23 @@ constexpr Duration kFailureDelay = std::chrono::microseconds(100);
 // On a slow link, one large write can take longer than detection.shelf_timeout to reach the shelf,
 // which sends no progress notice until then. The control connection detects a silent shelf.
 constexpr int kShelfTimeoutsPerBulkTimeout = 4;
+// Unless the role is kMonitor, keepalives only replace a connection that a shelf's reboot has ended
+// without a reset, before a takeover needs it.
+constexpr int kShelfTimeoutsPerIdleKeepalive = 10;
 
 }  // namespace
 
 ShelfClient::ShelfClient(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-                         std::optional<Logger> logger)
+                         std::optional<Logger> logger, ShelfRole role)
     : runtime_(runtime),
       settings_(pool.get_settings().detection),
       shelf_index_(shelf_index),
+      role_(role),
       endpoint_(get_shelf_endpoint(pool, shelf_index)),
       logger_(std::move(logger)),
       failure_timer_(runtime.create_timer([this] { complete_failed_requests(); })),
-      tick_timer_(runtime, settings_.heartbeat_interval, [this] { handle_tick(); }) {
+      tick_timer_(runtime.create_timer([this] { handle_tick(); })) {
+  tick_timer_->start(settings_.heartbeat_interval);
   connect();
 }
 
@@ -86,6 +91,7 @@ void ShelfClient::disconnect(const Error& error) {
     channel = Channel();
   }
   is_connected_ = false;
+  resume_ticks();
   if (observer_ != nullptr) observer_->handle_disconnect(shelf_index_, error);
 }
 
@@ -110,7 +116,8 @@ void ShelfClient::remove_observer() {
   std::erase_if(failed_requests_, [](const PendingRequest& request) { return request.epoch != 0; });
 }
 
-ShelfClient::ChannelIndex ShelfClient::select_channel(const ShelfRequest& request) {
+ShelfClient::ChannelIndex ShelfClient::select_channel(const ShelfRequest& request) const {
+  if (role_ == ShelfRole::kDataReads) return kControl;
   const bool is_data_read =
       request.disk_index >= kFirstDataDiskIndex && request.opcode == ShelfOpcode::kRead;
   return request.disk_index == kMailboxDiskIndex || is_data_read ? kControl : kBulk;
@@ -118,7 +125,7 @@ ShelfClient::ChannelIndex ShelfClient::select_channel(const ShelfRequest& reques
 
 void ShelfClient::connect() {
   if (channels_[kControl].connection) return;
-  for (Channel& channel : channels_) {
+  for (Channel& channel : get_used_channels()) {
     channel.connection = open_connection(runtime_, runtime_, endpoint_, Service::kShelf);
     channel.connection->set_callbacks({
         .on_frame = [this, &channel](FrameType type,
@@ -141,6 +148,7 @@ void ShelfClient::connect() {
 void ShelfClient::send_on_channel(Channel& channel, ShelfRequest request,
                                   std::span<const ByteSpan> payload, ShelfCallback on_complete) {
   if (channel.pending_requests.empty()) channel.inactivity.record_activity();
+  resume_ticks();
   request.request_id = ++last_request_id_;
   channel.pending_requests.try_emplace(
       channel.pending_requests.end(), request.request_id,
@@ -185,13 +193,32 @@ void ShelfClient::handle_frame(Channel& channel, FrameType type, ByteSpan body) 
   on_complete(std::unexpected(error));
 }
 
+void ShelfClient::resume_ticks() {
+  if (std::exchange(are_ticks_suspended_, false)) tick_timer_->start(settings_.heartbeat_interval);
+}
+
 void ShelfClient::handle_tick() {
+  if (are_ticks_suspended_) {
+    for (Channel& channel : get_used_channels()) {
+      send_on_channel(channel, {.opcode = ShelfOpcode::kKeepalive}, {}, nullptr);
+    }
+    return;
+  }
   if (std::exchange(has_new_answer_, false)) answer_time_ = runtime_.get_time();
+  are_ticks_suspended_ = role_ != ShelfRole::kMonitor && is_connected_ &&
+                         std::ranges::all_of(channels_, [](const Channel& channel) {
+                           return channel.pending_requests.empty();
+                         });
+  if (are_ticks_suspended_) {
+    tick_timer_->start(kShelfTimeoutsPerIdleKeepalive * settings_.shelf_timeout);
+    return;
+  }
+  tick_timer_->start(runtime_.get_tick_delay(settings_.heartbeat_interval));
   if (!channels_[kControl].connection) {
     connect();
     return;
   }
-  for (Channel& channel : channels_) {
+  for (Channel& channel : get_used_channels()) {
     InactivityTimer& inactivity = channel.inactivity;
     inactivity.add_tick(settings_.heartbeat_interval);
     const int timeout_count = &channel == &channels_[kBulk] ? kShelfTimeoutsPerBulkTimeout : 1;
@@ -233,10 +260,18 @@ Epoch get_next_epoch(const ShelfClients& shelves) {
 }
 
 ShelfClients connect_to_shelves(Runtime& runtime, const PoolLocator& pool,
-                                const std::optional<Logger>& logger) {
+                                const std::optional<Logger>& logger, ShelfRole role) {
   ShelfClients shelves;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    shelves[shelf_index] = std::make_unique<ShelfClient>(runtime, pool, shelf_index, logger);
+  for (size_t shelf_index = 0; shelf_index < pool.get_shelf_count(); ++shelf_index) {
+    shelves.push_back(std::make_unique<ShelfClient>(runtime, pool, shelf_index, logger, role));
+  }
+  return shelves;
+}
+
+ShelfClients connect_to_quorum_shelves(Runtime& runtime, const PoolLocator& pool) {
+  ShelfClients shelves;
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
+    shelves.push_back(std::make_unique<ShelfClient>(runtime, pool, shelf_index, std::nullopt));
   }
   return shelves;
 }

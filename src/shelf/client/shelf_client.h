@@ -26,12 +26,19 @@ class ShelfObserver {
   virtual void handle_reservation_conflict(const Error& error) = 0;
 };
 
+enum class ShelfRole : uint8_t {
+  kMonitor,  // Detects the failure of the shelf, also without requests.
+  // These rely on another loop's kMonitor, and so rarely wake their own while they have no request.
+  kTransfer,
+  kDataReads,  // Has only one connection.
+};
+
 // An event loop's connections to one pool's disks in one shelf. Reconnects by itself. The disk log
 // and data writes use a second connection, so that other requests do not queue behind them.
 class ShelfClient {
  public:
   ShelfClient(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-              std::optional<Logger> logger);
+              std::optional<Logger> logger, ShelfRole role = ShelfRole::kMonitor);
 
   [[nodiscard]] const std::string& get_name() const { return endpoint_.node_name; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
@@ -82,11 +89,15 @@ class ShelfClient {
     InactivityTimer inactivity;
   };
 
-  static ChannelIndex select_channel(const ShelfRequest& request);
+  [[nodiscard]] ChannelIndex select_channel(const ShelfRequest& request) const;
+  std::span<Channel> get_used_channels() {
+    return std::span(channels_).first(role_ == ShelfRole::kDataReads ? 1 : kChannelCount);
+  }
 
   void send_on_channel(Channel& channel, ShelfRequest request, std::span<const ByteSpan> payload,
                        ShelfCallback on_complete);
   void handle_frame(Channel& channel, FrameType type, ByteSpan body);
+  void resume_ticks();
   void handle_tick();
   void finish_connecting();
   void record_close(const Error& error);
@@ -96,6 +107,7 @@ class ShelfClient {
   Runtime& runtime_;
   const Settings::Detection& settings_;
   size_t shelf_index_;
+  ShelfRole role_;
   Endpoint endpoint_;
   std::optional<Logger> logger_;
   ShelfObserver* observer_ = nullptr;
@@ -114,15 +126,19 @@ class ShelfClient {
   uint64_t last_request_id_ = 0;
   std::deque<PendingRequest> failed_requests_;
   std::unique_ptr<Timer> failure_timer_;
-  PeriodicTimer tick_timer_;
+  bool are_ticks_suspended_ = false;  // Then tick_timer_ is for the next keepalives.
+  std::unique_ptr<Timer> tick_timer_;
 };
 
-using ShelfClients = std::array<std::unique_ptr<ShelfClient>, kShelfCount>;
+using ShelfClients = std::vector<std::unique_ptr<ShelfClient>>;  // By shelf index.
 
 // Returns an epoch higher than any that the clients have seen.
 Epoch get_next_epoch(const ShelfClients& shelves);
 
 ShelfClients connect_to_shelves(Runtime& runtime, const PoolLocator& pool,
-                                const std::optional<Logger>& logger);
+                                const std::optional<Logger>& logger,
+                                ShelfRole role = ShelfRole::kMonitor);
+// For a caller that only uses the mailbox.
+ShelfClients connect_to_quorum_shelves(Runtime& runtime, const PoolLocator& pool);
 
 }  // namespace pairstore

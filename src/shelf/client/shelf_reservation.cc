@@ -15,14 +15,14 @@ ShelfReservation::ShelfReservation(ShelfClients& shelves, proto::Reservation res
 
 void ShelfReservation::reserve_shelves() {
   is_reserving_ = true;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < get_shelf_count(); ++shelf_index) {
     if (get_client(shelf_index).is_connected()) handle_connect(shelf_index);
   }
 }
 
 void ShelfReservation::assign_memberships() {
   if (std::exchange(is_assigning_memberships_, true)) return;
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < get_shelf_count(); ++shelf_index) {
     assign_membership(shelf_index);
   }
 }
@@ -54,7 +54,8 @@ uint64_t ShelfReservation::get_log_disk_id(size_t shelf_index) const {
 
 bool ShelfReservation::has_voting_majority() const {
   size_t voter_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) voter_count += is_voting(index) ? 1 : 0;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
+    voter_count += is_voting(index) ? 1 : 0;
   return voter_count >= kShelfMajority;
 }
 

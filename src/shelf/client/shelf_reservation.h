@@ -24,10 +24,6 @@ class ShelfReservation final : public ShelfSessions {
 
   // Sends the reserve request to each connected shelf, and from now on to each that connects.
   void reserve_shelves();
-  // Sets what the shelf's next reserve request expects of its disks.
-  void set_identity(size_t shelf_index, proto::ShelfIdentity identity) {
-    get_client(shelf_index).set_identity(std::move(identity));
-  }
   // Labels the disks of each reserved shelf with its identity's membership, and from now on those
   // of each shelf that is reserved. Requires that a mailbox majority has the pool's UUID.
   void assign_memberships();
@@ -69,7 +65,7 @@ class ShelfReservation final : public ShelfSessions {
   proto::Reservation reservation_;
   Callback<size_t> on_shelf_change_;
   Callback<size_t> on_session_held_;
-  std::array<std::optional<proto::ShelfState>, kShelfCount> held_states_;
+  std::array<std::optional<proto::ShelfState>, kMaxShelfCount> held_states_;
   bool is_reserving_ = false;
   bool is_assigning_memberships_ = false;
 };

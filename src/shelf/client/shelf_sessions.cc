@@ -46,11 +46,12 @@ DiskState ShelfSessions::get_disk_state(DiskAddress disk) const {
   if (!session.state || get_disk_index(disk) >= session.state->disks_size()) return {};
   const proto::DiskInfo& info = session.state->disks(get_disk_index(disk));
   return {.is_available = info.failure().empty(),
-          .has_lost_writes = !session.is_voting,
+          .has_lost_writes = disk.shelf_index < kQuorumShelfCount && !session.is_voting,
           .disk_id = info.disk_id(),
           .size_bytes = info.size_bytes(),
           .write_generation = info.write_generation(),
-          .disk_uuid = Uuid::from_bytes(info.disk_uuid()).value_or(Uuid())};
+          .disk_uuid = Uuid::from_bytes(info.disk_uuid()).value_or(Uuid()),
+          .is_reported_failed = !info.failure().empty()};
 }
 
 void ShelfSessions::read(DiskAddress disk, uint64_t offset, size_t length,
@@ -98,6 +99,14 @@ void ShelfSessions::reinstall_disk(DiskAddress disk, uint64_t size_bytes) {
                {.offset = size_bytes,
                 .disk_index = get_disk_index(disk),
                 .opcode = ShelfOpcode::kInstallDisk},
+               {}, [](const Result<ByteSpan>& /*reply*/) {});
+}
+
+void ShelfSessions::install_spare(DiskAddress disk, uint64_t size_bytes) {
+  send_request(disk.shelf_index,
+               {.offset = size_bytes,
+                .disk_index = get_disk_index(disk),
+                .opcode = ShelfOpcode::kInstallSpare},
                {}, [](const Result<ByteSpan>& /*reply*/) {});
 }
 

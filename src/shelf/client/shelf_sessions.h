@@ -10,7 +10,7 @@ namespace pairstore {
 struct ShelfSession {
   // The shelf's reply to the reservation, or nullopt while the shelf is not reserved.
   std::optional<proto::ShelfState> state;
-  // The shelf is reserved and is not known to have lost writes.
+  // The quorum shelf is reserved and is not known to have lost writes.
   bool is_voting = false;
 
   // Returns 0, which no shelf issues, if the shelf is not reserved.
@@ -26,6 +26,7 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
   ~ShelfSessions() override;
 
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  [[nodiscard]] size_t get_shelf_count() const { return shelves_.size(); }
   [[nodiscard]] const ShelfSession& get_session(size_t shelf_index) const {
     return sessions_[shelf_index];
   }
@@ -44,6 +45,7 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
              Durability durability, Callback<Status> on_complete) final;
   void sync(DiskAddress disk, Callback<Status> on_complete) final;
   void reinstall_disk(DiskAddress disk, uint64_t size_bytes) final;
+  void install_spare(DiskAddress disk, uint64_t size_bytes) final;
 
  protected:
   // on_conflict is called when another epoch has been reserved. Every later request fails.
@@ -58,7 +60,7 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
   ShelfClients& shelves_;
   Epoch epoch_;
   Callback<const Error&> on_conflict_;
-  std::array<ShelfSession, kShelfCount> sessions_;
+  std::array<ShelfSession, kMaxShelfCount> sessions_;
   bool has_conflict_ = false;
 };
 

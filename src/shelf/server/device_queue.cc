@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxSmallReadSize = 16 * kKiB;
 // A byte that a host writes costs a shelf one byte in its log disk and half a byte in a checkpoint.
 constexpr size_t kLogWriteWeight = 2;
+constexpr Duration kLimitRetention = std::chrono::seconds(10);
 
 size_t get_request_length(const ShelfRequest& request, ByteSpan payload) {
   return request.opcode == ShelfOpcode::kRead ? request.length : payload.size();
@@ -62,6 +63,7 @@ void DeviceQueue::add_request(const ReceivedShelfRequest& request, ByteSpan payl
     return;
   }
   record_probe("shelf.request_queued");
+  limit_end_time_ = clock_.get_time() + kLimitRetention;
   Flow& flow = flows_[{request.disk_index, is_read, is_read && length <= kMaxSmallReadSize}];
   flow.served_cost = std::max(flow.served_cost, virtual_time_);
   flow.operations.push_back(std::make_shared<Operation>(
@@ -83,6 +85,10 @@ void DeviceQueue::abandon_transfers(size_t disk_index) {
   ++transfers.generation;
   window_.release_bytes(std::exchange(transfers.in_flight_bytes, 0));
   start_queued_transfers();
+}
+
+const DeviceWindow* DeviceQueue::find_limiting_window() const {
+  return !flows_.empty() || clock_.get_time() < limit_end_time_ ? &window_ : nullptr;
 }
 
 size_t DeviceQueue::get_cost_per_byte(const FlowKey& key) const {

@@ -35,6 +35,9 @@ class DeviceQueue {
   // The disk's running transfers no longer count against the window, so the other disks proceed.
   void abandon_transfers(size_t disk_index);
 
+  // Returns the window while it has recently delayed or split a request, and otherwise null.
+  [[nodiscard]] const DeviceWindow* find_limiting_window() const;
+
  private:
   // A request that is executed as one or more transfers.
   struct Operation {
@@ -72,6 +75,7 @@ class DeviceQueue {
   std::map<size_t /*disk_index*/, DiskTransfers> transfers_;
   std::map<FlowKey, Flow> flows_;  // None is empty.
   uint64_t virtual_time_ = 0;      // The served_cost of the last flow when it was chosen.
+  TimePoint limit_end_time_ = TimePoint::min();
 };
 
 }  // namespace pairstore

@@ -27,6 +27,7 @@ class DeviceWindow {
   [[nodiscard]] bool can_start_transfer() const {
     return !is_draining_ && in_flight_bytes_ < size_;
   }
+  [[nodiscard]] uint64_t get_size() const { return size_; }
   [[nodiscard]] size_t get_max_transfer_size() const {
     return align_down(size_ / kTransfersPerWindow, kBlockSize);
   }

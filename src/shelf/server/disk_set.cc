@@ -9,33 +9,6 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kMaxReservationSize = 1024;
-// Loading a label first syncs whatever the previous process has written.
-constexpr int kStallTimeoutsPerLabelLoad = 4;
-
-ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, uint32_t disk_index) {
-  const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
-  // Data disks that do not fit may shrink after a reservation, which needs the other two disks.
-  const DiskAllocation reserved_allocation =
-      disk_index < kFirstDataDiskIndex ? DiskAllocation::kReservedFirst : DiskAllocation::kReserved;
-  const auto make_config = [&](std::string_view role, uint64_t size_bytes) {
-    return ShelfDiskConfig{
-        .path = fmt::format("{}/{}-{}.disk", shelf.directory, pool.get_pool().name, role),
-        .pool_name = pool.get_pool().name,
-        .shelf_name = shelf.name,
-        .disk_index = disk_index,
-        .size_bytes = size_bytes,
-        .allocation =
-            pool.get_settings().shelf.preallocate ? reserved_allocation : DiskAllocation::kSparse,
-        .stall_timeout = pool.get_settings().detection.shelf_timeout};
-  };
-  if (disk_index == kMailboxDiskIndex) return make_config("mailbox", kMailboxDiskSize);
-  if (disk_index == kLogDiskIndex) {
-    return make_config("log", pool.get_pair().get_journal_region_size());
-  }
-  return make_config(
-      fmt::format("data{}", disk_index - kFirstDataDiskIndex),
-      get_target_data_disk_size(pool.get_pool(), get_columns_per_shelf(pool.get_pool())));
-}
 
 Status check_disk_size(uint64_t size_bytes) {
   constexpr uint64_t kMaxDiskSize = 2048 * kTiB;
@@ -58,16 +31,56 @@ DiskSet::DiskSet(Runtime& runtime, std::shared_ptr<CompletionHistory> history)
       log_tracker_(runtime),
       record_slots_(kMailboxMagic, kMailboxSlotSize) {}
 
+ShelfDiskConfig DiskSet::make_disk_config(uint32_t disk_index) const {
+  const ShelfConfig& shelf = pool_.get_pair().shelves[shelf_index_];
+  // Data disks that do not fit may shrink after a reservation, which needs the other two disks.
+  const DiskAllocation reserved_allocation =
+      disk_index < kFirstDataDiskIndex ? DiskAllocation::kReservedFirst : DiskAllocation::kReserved;
+  const auto make_config = [&](std::string_view role, uint64_t size_bytes) {
+    return ShelfDiskConfig{
+        .path = fmt::format("{}/{}-{}.disk", shelf.directory, pool_.get_pool().name, role),
+        .pool_name = pool_.get_pool().name,
+        .shelf_name = shelf.name,
+        .disk_index = disk_index,
+        .size_bytes = size_bytes,
+        .allocation =
+            pool_.get_settings().shelf.preallocate ? reserved_allocation : DiskAllocation::kSparse,
+        .stall_timeout = pool_.get_settings().detection.shelf_timeout};
+  };
+  if (disk_index == kMailboxDiskIndex) return make_config("mailbox", kMailboxDiskSize);
+  if (disk_index == kLogDiskIndex) {
+    // A data shelf stores no log. The file only keeps the disk indexes the same on all shelves.
+    return make_config("log", shelf_index_ < kQuorumShelfCount
+                                  ? pool_.get_pair().get_journal_region_size()
+                                  : kMailboxDiskSize);
+  }
+  return make_config(
+      fmt::format("data{}", disk_index - kFirstDataDiskIndex),
+      get_target_data_disk_size(pool_.get_pool(), get_columns_per_shelf(pool_.get_pool()),
+                                pool_.get_shelf_count()));
+}
+
 Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index, bool is_read_only) {
   pool_ = pool;
   shelf_index_ = shelf_index;
-  const size_t disk_count = kFirstDataDiskIndex + pool.get_pool().data_disks_per_shelf;
+  is_read_only_ = is_read_only;
+  const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
+  if (shelf.has_devices()) {
+    devices_.emplace(runtime_, pool, shelf_index, std::bind_front(&DiskSet::is_device_held, this));
+  }
+  const size_t disk_count =
+      kFirstDataDiskIndex + (shelf.has_data_disks ? pool.get_pool().data_disks_per_shelf : 0);
   bool is_any_file_open = false;
   for (uint32_t disk_index = 0; disk_index < kFirstDataDiskIndex + kMaxDataDisksPerShelf;
        ++disk_index) {
-    ShelfDiskConfig config = make_disk_config(pool, shelf_index, disk_index);
+    ShelfDiskConfig config = make_disk_config(disk_index);
     // `disk add` installs disks that this machine's cluster file may not list yet.
     if (disk_index >= disk_count && !is_disk_file_present(config.path)) break;
+    // A shelf that has changed to devices keeps each file until a spare replaces it.
+    if (devices_ && disk_index >= kFirstDataDiskIndex && !is_disk_file_present(config.path)) {
+      add_empty_slot();
+      continue;
+    }
     auto file = is_read_only
                     ? open_read_only_disk_file(runtime_, config.path)
                     : runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);
@@ -83,7 +96,15 @@ Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index, bool is_
 std::unique_ptr<ShelfDisk> DiskSet::make_disk(ShelfDiskConfig config,
                                               Result<std::unique_ptr<DiskFile>> file) {
   return std::make_unique<ShelfDisk>(runtime_, std::move(config), std::move(file), *history_,
-                                     [this] { session_token_.reset(); });
+                                     [this] { revoke_session_token(); });
+}
+
+void DiskSet::revoke_session_token() {
+  session_token_.reset();
+  if (is_mutation_enabled("data-thread-fence")) return;
+  for (const auto& disk : disks_) {
+    if (disk) disk->revoke_session();  // Null while install_disk() opens it.
+  }
 }
 
 Task<Status> DiskSet::recover_state() {
@@ -93,6 +114,7 @@ Task<Status> DiskSet::recover_state() {
     is_accepted_ = false;
   }
   co_await load_labels();
+  if (devices_ && !std::exchange(are_devices_scanned_, true)) co_await attach_initial_devices();
   // A failed write may have landed. Overwriting its slot keeps it from appearing after a restart.
   if (!get_mailbox_disk().get_status() && check_accepted())
     co_await write_reservation(get_mailbox_disk());
@@ -108,7 +130,7 @@ Task<Status> DiskSet::recover_state() {
 
 void DiskSet::end_isolations() {
   for (const auto& disk : disks_) {
-    if (disk->try_end_isolation()) session_token_.reset();
+    if (disk->try_end_isolation()) revoke_session_token();
   }
 }
 
@@ -133,7 +155,7 @@ Task<> DiskSet::load_labels() {
     if (!check_membership(*disk)) continue;
     if (disk.get() != &get_mailbox_disk()) record_probe("shelf.epoch_from_other_label");
     reservation_ = disk->get_label().reservation();
-    session_token_.reset();
+    revoke_session_token();
   }
 }
 
@@ -156,7 +178,11 @@ Status DiskSet::check_membership(const ShelfDisk& disk) const {
       mailbox_label.has_membership() ? mailbox_label.membership() : identity_.membership();
   if (&disk == &get_mailbox_disk() || is_mutation_enabled("disk-pool-check")) return {};
   if (label.has_membership()) {
-    if (expected.pool_uuid().empty() && identity_.known_disks().empty()) return {};
+    // A pool that is being created has no UUID. Unlike a file, a device outlasts the shelf's
+    // directory, so it can hold the only copy of another pool's data.
+    const bool is_created_over_device = disk.get_config().is_device && is_accepted_;
+    if (expected.pool_uuid().empty() && identity_.known_disks().empty() && !is_created_over_device)
+      return {};
     if (label.membership().pool_uuid() == expected.pool_uuid()) return {};
     if (find_known_disk(identity_, label.disk_id())) return {};
     return disk.make_content_error(
@@ -219,6 +245,7 @@ proto::ShelfState DiskSet::get_state() const {
   *state.mutable_reservation() = reservation_;
   if (record_) state.set_mailbox_record(*record_);
   state.set_heartbeat_count(heartbeat_count_);
+  state.set_unix_seconds(runtime_.get_unix_time() / std::chrono::seconds(1));
   for (const auto& disk : disks_) {
     proto::DiskInfo& info = *state.add_disks();
     info.set_disk_id(disk->get_label().disk_id());
@@ -235,6 +262,7 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   proto::ShelfIdentity identity = reservation.expected_identity();
   Status status;
   if (reservation.has_expected_identity()) status = check_shelf_identity(get_state(), identity);
+  if (status && identity.has_membership()) status = check_shelf_index(identity.membership());
   if (!status) record_probe("shelf.identity_mismatch");
   reservation.clear_expected_identity();
   if (status) status = check_new_reservation(reservation);
@@ -242,7 +270,8 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   identity_ = std::move(identity);
   is_accepted_ = true;
   reservation_ = std::move(reservation);
-  session_token_.reset();  // From here on no I/O is admitted.
+  revoke_session_token();
+  if (devices_) co_await fill_new_slots();
   co_await shrink_unallocated_disks();
   check_memberships();
   ShelfDisk& log_disk = *disks_[kLogDiskIndex];
@@ -262,9 +291,26 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
     if (!disks_[index]->get_status()) failed_disk_indexes_.push_back(index);
   }
   session_token_ = runtime_.generate_random() | 1U;
+  for (const auto& disk : std::span(disks_).subspan(kFirstDataDiskIndex)) {
+    if (disk->get_status())
+      disk->admit_session({reservation_.epoch(), *session_token_}, data_threads_);
+  }
   proto::ShelfState state = get_state();
   state.set_session_token(*session_token_);
   co_return state;
+}
+
+// Empty disks have no index in their labels. With two quorum shelves exchanged, the pool has no
+// majority that could label them. With a data shelf among the two, it has one.
+Status DiskSet::check_shelf_index(const proto::Membership& expected) const {
+  if (expected.shelf_index() == shelf_index_ ||
+      std::max<size_t>(expected.shelf_index(), shelf_index_) < kQuorumShelfCount) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "its own cluster file lists it at index {}, but the controller's at index {}; "
+                    "restore the order of the [[pairs.shelves]] tables, and restart the nodes",
+                    shelf_index_, expected.shelf_index());
 }
 
 Status DiskSet::check_new_reservation(const proto::Reservation& reservation) const {
@@ -302,8 +348,8 @@ Task<Status> DiskSet::write_mailbox(std::string record) {
   co_return record_status_;
 }
 
-Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
-                                                      uint64_t min_size_bytes) {
+Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index, uint64_t min_size_bytes,
+                                                      InstallSource source) {
   if (Status status = check_disk_size(min_size_bytes); !status) co_return forward_error(status);
   if (Status status = check_accepted(); !status) co_return forward_error(status);
   const size_t last_index =
@@ -312,26 +358,44 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
     co_return make_error(ErrorCode::kInvalidArgument, "disk_index {} is not in the range {} to {}",
                          disk_index, kFirstDataDiskIndex, last_index);
   }
+  Status status;
+  if (devices_) {
+    status = co_await install_device(disk_index, min_size_bytes, source);
+  } else if (source == InstallSource::kSpare) {
+    status = make_error(ErrorCode::kNotFound, "the shelf's cluster file lists no devices");
+  } else {
+    status = co_await install_file(disk_index, min_size_bytes);
+  }
+  if (!status) co_return forward_error(status);
+  co_return get_state();
+}
+
+Task<Status> DiskSet::vacate_slot(uint32_t disk_index) {
+  revoke_session_token();  // The owner learns of the disk when it reserves again.
+  if (disk_index == disks_.size()) {
+    disks_.emplace_back();
+    co_return Status();
+  }
+  ShelfDisk& previous = *disks_[disk_index];
+  if (!previous.is_isolated()) co_await previous.await_or_isolate(previous.wait_until_idle());
+  if (previous.is_isolated()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} is stalled with I/O in flight; restart shelf {} before you replace it",
+                         previous.get_config().path, previous.get_config().shelf_name);
+  }
+  disks_[disk_index].reset();  // Releases the lock on the file.
+  co_return Status();
+}
+
+Task<Status> DiskSet::install_file(uint32_t disk_index, uint64_t min_size_bytes) {
   record_probe("shelf.disk_installed");
-  session_token_.reset();  // The owner learns of the disk when it reserves again.
-  ShelfDiskConfig config = make_disk_config(pool_, shelf_index_, disk_index);
+  ShelfDiskConfig config = make_disk_config(disk_index);
   for (const auto& disk : std::span(disks_).subspan(kFirstDataDiskIndex)) {
     if (disk->get_status()) min_size_bytes = std::max(min_size_bytes, disk->get_size());
   }
   config.size_bytes = std::max(config.size_bytes, min_size_bytes);
-  if (disk_index < disks_.size()) {
-    ShelfDisk& previous = *disks_[disk_index];
-    if (!previous.is_isolated()) co_await previous.await_or_isolate(previous.wait_until_idle());
-    if (previous.is_isolated()) {
-      co_return make_error(
-          ErrorCode::kFailedPrecondition,
-          "{} is stalled with I/O in flight; restart shelf {} before you replace it", config.path,
-          config.shelf_name);
-    }
-    disks_[disk_index].reset();  // Releases the lock on the file.
-  } else {
-    disks_.emplace_back();
-  }
+  const Status vacated = co_await vacate_slot(disk_index);
+  if (!vacated) co_return vacated;
   disks_[disk_index] =
       make_disk(config, runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes));
   ShelfDisk& disk = *disks_[disk_index];
@@ -339,11 +403,8 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
   co_await shrink_unallocated_disks();
   disk.set_membership_status(check_membership(disk));
   co_await disk.assign_new_id();
-  if (disk.get_status() && disk.get_size() < min_size_bytes) {
-    const Status status = co_await disk.grow(min_size_bytes);
-    if (!status) co_return forward_error(status);
-  }
-  co_return get_state();
+  if (!disk.get_status() || disk.get_size() >= min_size_bytes) co_return Status();
+  co_return co_await disk.grow(min_size_bytes);
 }
 
 Task<Result<proto::ShelfState>> DiskSet::grow_disks(uint64_t size_bytes) {
@@ -353,10 +414,12 @@ Task<Result<proto::ShelfState>> DiskSet::grow_disks(uint64_t size_bytes) {
   for (size_t index = kFirstDataDiskIndex; status && index < disks_.size(); ++index) {
     ShelfDisk& disk = *disks_[index];
     if (!disk.get_status()) continue;
-    has_grown = has_grown || disk.get_size() < size_bytes;
-    status = co_await disk.grow(size_bytes);
+    const uint64_t previous_size = disk.get_size();
+    const uint64_t min_size = disk.get_config().is_device ? 0 : size_bytes;
+    status = co_await disk.grow(min_size);
+    has_grown = has_grown || previous_size < std::max(min_size, disk.get_size());
   }
-  if (has_grown) session_token_.reset();  // The owner learns the sizes when it reserves again.
+  if (has_grown) revoke_session_token();  // The owner learns the sizes when it reserves again.
   if (!status) co_return forward_error(status);
   co_return get_state();
 }
@@ -379,12 +442,13 @@ Task<Status> DiskSet::assign_membership(proto::Membership membership) {
   };
   const auto failed_count = count_failed_disks();
   for (const Task<>& label_write : label_writes) co_await label_write;
-  if (count_failed_disks() > failed_count) session_token_.reset();
+  if (count_failed_disks() > failed_count) revoke_session_token();
   co_return get_mailbox_status();
 }
 
 void DiskSet::start_verification() {
   for (const auto& disk : disks_) disk->start_verification();
+  if (devices_ && are_devices_scanned_) devices_->start_scan();
 }
 
 Task<> DiskSet::retry_disk(ShelfDisk& disk) {
@@ -396,6 +460,10 @@ Task<> DiskSet::retry_disk(ShelfDisk& disk) {
 
 Task<> DiskSet::retry_failed_disks() {
   end_isolations();
+  if (devices_) {
+    co_await attach_devices(/*replaces_working_disks=*/false);
+    co_await fill_new_slots();
+  }
   for (const size_t index : failed_disk_indexes_) {
     if (!session_token_) break;
     ShelfDisk& disk = *disks_[index];
@@ -403,7 +471,7 @@ Task<> DiskSet::retry_failed_disks() {
     co_await disk.await_or_isolate(retry_disk(disk));
     if (!disk.get_status()) continue;
     record_probe("shelf.failed_disk_recovered");
-    session_token_.reset();
+    revoke_session_token();
   }
 }
 

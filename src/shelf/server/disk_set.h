@@ -2,6 +2,7 @@
 
 #include "config/cluster_config.h"
 #include "protocol/shelf_protocol.h"
+#include "shelf/server/device_inventory.h"
 #include "shelf/server/log_disk_tracker.h"
 #include "shelf/server/shelf_disk.h"
 
@@ -10,6 +11,9 @@ namespace pairstore {
 inline constexpr SlotPair::Magic kMailboxMagic{'P', 'S', 'T', 'M', 'L', 'B', 'O', 'X'};
 inline constexpr uint64_t kMailboxSlotSize = kMaxMailboxRecordSize + kBlockSize;
 inline constexpr uint64_t kMailboxDiskSize = 2 * kMailboxSlotSize;
+
+// What fills a slot of a shelf with devices.
+enum class InstallSource : uint8_t { kSameDiskOrSpare, kSpareOrSameDisk, kSpare };
 
 // One pool's disks in one shelf, with their reservation and the mailbox record. At most one of the
 // methods that return a Task may be running.
@@ -20,6 +24,10 @@ class DiskSet {
   // Fails if another process holds a disk file, or if no disk file can be opened.
   // With is_read_only, no file is created or changed, and labels are written to memory.
   Status open_disks(const PoolLocator& pool, size_t shelf_index, bool is_read_only);
+  // They execute the I/O of each later session on the data disks, and must outlive this object.
+  void set_data_threads(std::vector<DataThreadFiles*> threads) {
+    data_threads_ = std::move(threads);
+  }
 
   // Loads what is not loaded yet and undoes a failed write to the mailbox disk. On success the
   // reservation and the record in memory are the durable ones, which get_state(), reserve_disks()
@@ -31,8 +39,13 @@ class DiskSet {
   Task<Result<proto::ShelfState>> reserve_disks(proto::Reservation reservation);
   Task<Status> write_mailbox(std::string record);
 
-  // Implements ShelfOpcode::kInstallDisk.
-  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index, uint64_t min_size_bytes);
+  // Implements ShelfOpcode::kInstallDisk and kInstallSpare.
+  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index, uint64_t min_size_bytes,
+                                               InstallSource source);
+  // Implements ShelfOpcode::kListDevices.
+  [[nodiscard]] proto::ShelfState list_devices() const;
+  // Returns the number of spares that the pool may take, or nullopt if the shelf has no devices.
+  [[nodiscard]] std::optional<size_t> count_spares() const;
   // Implements ShelfOpcode::kGrowDisks.
   Task<Result<proto::ShelfState>> grow_disks(uint64_t size_bytes);
   // Implements ShelfOpcode::kAssignMembership.
@@ -41,7 +54,8 @@ class DiskSet {
   // session token.
   void start_verification();
   // Writes the label of each disk that the last reservation reported as failed. If one works again,
-  // invalidates the session token, so that the owner reserves again and learns of it.
+  // invalidates the session token, so that the owner reserves again and learns of it. So does a
+  // device that has appeared for a failed slot.
   Task<> retry_failed_disks();
 
   // The fence. Call it immediately before request's I/O starts.
@@ -59,8 +73,12 @@ class DiskSet {
   [[nodiscard]] Epoch get_reserved_epoch() const { return reservation_.epoch(); }
 
  private:
+  // Loading a label first syncs whatever the previous process has written.
+  static constexpr int kStallTimeoutsPerLabelLoad = 4;
+
   [[nodiscard]] ShelfDisk& get_mailbox_disk() const { return *disks_[kMailboxDiskIndex]; }
   [[nodiscard]] Status get_mailbox_status() const;
+  [[nodiscard]] Status check_shelf_index(const proto::Membership& expected) const;
   [[nodiscard]] Status check_new_reservation(const proto::Reservation& reservation) const;
   [[nodiscard]] std::unexpected<Error> make_conflict_error(Epoch requested_epoch) const;
   // Fails while the disks could be those of another installation, and so must not be written.
@@ -69,6 +87,8 @@ class DiskSet {
   std::unique_ptr<ShelfDisk> make_disk(ShelfDiskConfig config,
                                        Result<std::unique_ptr<DiskFile>> file);
   void check_memberships();
+  // From here on no I/O is admitted, on any thread.
+  void revoke_session_token();
   Task<> write_reservation(ShelfDisk& disk);
   // Writes the reservation, and waits for the I/O of earlier tokens.
   Task<> fence_disk(ShelfDisk& disk);
@@ -79,11 +99,39 @@ class DiskSet {
   Task<> load_labels();
   Task<> shrink_unallocated_disks();
   Task<Status> load_record();
+  [[nodiscard]] ShelfDiskConfig make_disk_config(uint32_t disk_index) const;
+  // Revokes the token, and closes the slot's disk once its I/O has finished. A slot after the last
+  // one is added. On success the caller must fill the slot before it suspends.
+  Task<Status> vacate_slot(uint32_t disk_index);
+  Task<Status> install_file(uint32_t disk_index, uint64_t min_size_bytes);
+
+  // These are in disk_set_devices.cc, and require devices_.
+  void add_empty_slot();
+  [[nodiscard]] bool is_device_held(const std::string& path) const;
+  // As of the last reservation. The owner knows what a particular slot needs.
+  [[nodiscard]] uint64_t get_min_device_size() const;
+  // True if the last reservation shows that the pool has never had a disk in the slot.
+  [[nodiscard]] bool is_new_slot(uint32_t disk_index) const;
+  // Returns nullopt if it is unknown, and an empty UUID for a pool that is being created.
+  [[nodiscard]] std::optional<std::string_view> find_pool_uuid() const;
+  // Fails with kUnavailable, and changes nothing, if the device is in use.
+  Task<Status> open_slot_device(uint32_t disk_index, std::string path, uint64_t installation_number,
+                                bool is_spare);
+  Task<> attach_initial_devices();
+  // Gives each failed slot the device with its label. Returns false if one is in use.
+  Task<bool> attach_devices(bool replaces_working_disks);
+  Task<> fill_new_slots();
+  Task<Status> install_device(uint32_t disk_index, uint64_t min_size_bytes, InstallSource source);
+  Task<Status> install_spare(uint32_t disk_index, uint64_t min_size_bytes);
 
   Runtime& runtime_;
   std::shared_ptr<CompletionHistory> history_;
   PoolLocator pool_;
   size_t shelf_index_ = 0;
+  bool is_read_only_ = false;
+  std::optional<DeviceInventory> devices_;  // Empty if the shelf's data disks are files.
+  bool are_devices_scanned_ = false;
+  std::vector<DataThreadFiles*> data_threads_;
   std::vector<std::unique_ptr<ShelfDisk>> disks_;
   LogDiskTracker log_tracker_;
   proto::ShelfIdentity identity_;  // Of the last accepted reservation.

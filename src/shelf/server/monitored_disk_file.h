@@ -1,17 +1,20 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <vector>
 
 #include "runtime/condition.h"
 #include "runtime/file_system.h"
 #include "shelf/server/completion_history.h"
+#include "shelf/server/fenced_disk_file.h"
 
 namespace pairstore {
 
+// A device may reorder operations. But a sync can also hang forever while reads complete.
+inline constexpr int kStallTimeoutsPerOperation = 4;
+
 // Adds to a DiskFile what fencing needs: it tracks outstanding I/O, and makes failures sticky, so
-// that no sync succeeds after a failed write or sync until clear_write_failure().
+// that no sync succeeds after a failed write or sync until clear_write_failure(). Both include
+// the I/O of the data threads.
 class MonitoredDiskFile final : public DiskFile {
  public:
   MonitoredDiskFile(Clock& clock, std::unique_ptr<DiskFile> file, CompletionHistory& history,
@@ -34,8 +37,14 @@ class MonitoredDiskFile final : public DiskFile {
   Status truncate(uint64_t size_bytes) override { return file_->truncate(size_bytes); }
   [[nodiscard]] Status check_intact() const override { return file_->check_intact(); }
 
-  void clear_write_failure() { write_status_ = {}; }
-  [[nodiscard]] bool is_idle() const { return start_times_.empty(); }
+  // Lets the threads execute the session's I/O. Requires that they have none outstanding.
+  Status admit_session(SessionKey session, std::span<DataThreadFiles* const> threads,
+                       size_t disk_index);
+  void revoke_session();
+
+  void clear_write_failure();
+  [[nodiscard]] bool is_idle() const { return !get_progress().oldest_start_time; }
+  // Requires that no session is admitted.
   Task<bool> wait_until_idle();
   // Returns how long I/O has been outstanding without progress, if that exceeds stall_timeout. The
   // completion of an earlier operation on any disk of the shelf counts as progress. That of a
@@ -43,18 +52,21 @@ class MonitoredDiskFile final : public DiskFile {
   [[nodiscard]] std::optional<Duration> get_stall_time() const;
 
  private:
+  [[nodiscard]] DiskProgress get_progress() const;
   // Returns the argument of record_completion().
   TimePoint record_start();
   void record_completion(TimePoint start_time);
   void start_sync();
+  void collect_write_failures();
 
   Clock& clock_;
   CompletionHistory& history_;
   Duration stall_timeout_;
   Condition idle_condition_;
   std::unique_ptr<DiskFile> file_;
-  absl::btree_multiset<TimePoint> start_times_;  // Of the outstanding operations.
-  TimePoint last_progress_time_;
+  OutstandingOperations operations_;
+  std::vector<std::unique_ptr<FencedDiskFile>> thread_files_;
+  uint64_t thread_file_size_ = 0;
   Status write_status_;
   bool is_sync_running_ = false;
   std::vector<Callback<Status>> next_sync_callbacks_;

@@ -68,7 +68,11 @@ Result<std::unique_ptr<DiskFile>> open_read_only_disk_file(Runtime& runtime,
   }
   auto file = runtime.open_disk_file(path, /*size_if_created=*/0);
   if (!file) return forward_error(file);
-  return std::make_unique<ReadOnlyDiskFile>(runtime, std::move(*file));
+  return make_read_only_disk_file(runtime, std::move(*file));
+}
+
+std::unique_ptr<DiskFile> make_read_only_disk_file(Clock& clock, std::unique_ptr<DiskFile> file) {
+  return std::make_unique<ReadOnlyDiskFile>(clock, std::move(file));
 }
 
 }  // namespace pairstore

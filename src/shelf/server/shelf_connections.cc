@@ -2,6 +2,16 @@
 
 namespace pairstore {
 
+void ShelfConnections::release_connection(uint64_t connection_id, Clock& clock,
+                                          ReleaseCallback on_release) {
+  Entry& entry = entries_.at(connection_id);
+  if (entry.has_control_request || entry.on_release) return;
+  entry.on_release = std::move(on_release);
+  if (!release_timer_) release_timer_ = clock.create_timer([this] { release_idle_connections(); });
+  release_timer_->start(Duration::zero());
+  update_backpressure(entry);
+}
+
 void ShelfConnections::add_connection(Service service, std::unique_ptr<Connection> connection) {
   const uint64_t id = next_connection_id_++;
   Entry& entry = entries_[id];
@@ -23,6 +33,12 @@ void ShelfConnections::add_connection(Service service, std::unique_ptr<Connectio
   }
 }
 
+void ShelfConnections::resume_released_connection(Runtime& runtime, PortableConnection connection) {
+  if (auto resumed = resume_connection(runtime, std::move(connection))) {
+    add_connection(Service::kShelf, std::move(*resumed));
+  }
+}
+
 void ShelfConnections::start_reading() {
   is_reading_ = true;
   for (const auto& [id, entry] : entries_) update_backpressure(entry);
@@ -39,14 +55,18 @@ void ShelfConnections::handle_frame(uint64_t connection_id, FrameType type, Byte
     return;
   }
   size_t reserved_bytes = payload.size();
-  if (header->opcode == ShelfOpcode::kRead || header->opcode == ShelfOpcode::kSearchLog) {
+  if (header->opcode == ShelfOpcode::kRead || header->opcode == ShelfOpcode::kSearchLog ||
+      header->opcode == ShelfOpcode::kWriteForwarded || header->opcode == ShelfOpcode::kKeepalive) {
     reserved_bytes += header->length;
   }
   if (header->opcode == ShelfOpcode::kInspect || header->opcode == ShelfOpcode::kReserve ||
-      header->opcode == ShelfOpcode::kInstallDisk) {
+      header->opcode == ShelfOpcode::kInstallDisk || header->opcode == ShelfOpcode::kInstallSpare ||
+      header->opcode == ShelfOpcode::kListDevices) {
     reserved_bytes += kMaxMailboxRecordSize;
   }
   Entry& entry = entries_.at(connection_id);
+  entry.has_control_request |=
+      header->disk_index < kFirstDataDiskIndex && header->opcode != ShelfOpcode::kKeepalive;
   entry.outstanding_ids.insert(header->request_id);
   entry.outstanding_bytes += reserved_bytes;
   handler_.handle_request({*header, connection_id, reserved_bytes}, payload);
@@ -66,7 +86,22 @@ void ShelfConnections::send_reply(const ReceivedShelfRequest& request, Epoch res
       {view_struct_bytes(reply), result ? *result : view_as_bytes(result.error().message)});
   entry.outstanding_ids.erase(entry.outstanding_ids.find(request.request_id));
   entry.outstanding_bytes -= request.reserved_bytes;
+  if (entry.on_release && entry.outstanding_ids.empty()) release_timer_->start(Duration::zero());
   update_backpressure(entry);
+}
+
+void ShelfConnections::release_idle_connections() {
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    Entry& entry = iterator->second;
+    std::optional<PortableConnection> released;
+    if (entry.on_release && entry.outstanding_ids.empty()) released = entry.connection->release();
+    if (!released) {
+      ++iterator;
+      continue;
+    }
+    entry.on_release(std::move(*released));
+    iterator = entries_.erase(iterator);
+  }
 }
 
 void ShelfConnections::report_progress(const Status& disk_status) {
@@ -91,7 +126,8 @@ void ShelfConnections::close_connection(uint64_t connection_id, Error error) {
 
 void ShelfConnections::update_backpressure(const Entry& entry) const {
   entry.connection->set_reading_paused(
-      !is_reading_ || entry.outstanding_ids.size() >= kMaxOutstandingRequestCount ||
+      !is_reading_ || entry.on_release ||
+      entry.outstanding_ids.size() >= kMaxOutstandingRequestCount ||
       entry.outstanding_bytes + entry.connection->get_queued_bytes() >= kMaxOutstandingBytes);
 }
 

@@ -17,6 +17,12 @@ struct ReceivedShelfRequest : ShelfRequest {
   std::optional<LsnRange> searched_lsns;  // Set in the kRead that executes a kSearchLog.
 };
 
+inline bool is_data_transfer(const ShelfRequest& request) {
+  return request.disk_index >= kFirstDataDiskIndex &&
+         (request.opcode == ShelfOpcode::kRead || request.opcode == ShelfOpcode::kWrite ||
+          request.opcode == ShelfOpcode::kWriteDurable);
+}
+
 // A request that waits in a queue, with a copy of its payload.
 struct QueuedShelfRequest {
   ReceivedShelfRequest request;
@@ -45,9 +51,19 @@ class ShelfConnections {
     virtual void handle_disconnect(uint64_t connection_id) = 0;
   };
 
-  explicit ShelfConnections(Handler& handler) : handler_(handler) {}
+  using ReleaseCallback = Callback<PortableConnection>;
+
+  explicit ShelfConnections(Handler& handler, uint64_t first_connection_id = 0)
+      : handler_(handler), next_connection_id_(first_connection_id) {}
+
+  // Stops reading from the connection, and passes it to on_release once its requests are answered.
+  // Does nothing if it has used the mailbox or the log, or is being released. clock is the loop's.
+  void release_connection(uint64_t connection_id, Clock& clock, ReleaseCallback on_release);
+  [[nodiscard]] size_t get_connection_count() const { return entries_.size(); }
 
   void add_connection(Service service, std::unique_ptr<Connection> connection);
+  // After a failure the connection is closed, and its client opens another.
+  void resume_released_connection(Runtime& runtime, PortableConnection connection);
   // No request is delivered before this call.
   void start_reading();
   // Does nothing if the connection has closed.
@@ -63,16 +79,22 @@ class ShelfConnections {
     absl::btree_multiset<uint64_t> outstanding_ids;  // A client numbers its requests in order.
     size_t outstanding_bytes = 0;
     uint64_t max_reported_id = 0;  // The last outstanding ID at the previous report_progress().
+    bool has_control_request = false;
+    ReleaseCallback on_release;  // Set while it awaits its release.
   };
 
   void handle_frame(uint64_t connection_id, FrameType type, ByteSpan body);
   void close_connection(uint64_t connection_id, Error error);
   void update_backpressure(const Entry& entry) const;
 
+  void release_idle_connections();
+
   Handler& handler_;
   std::map<uint64_t, Entry> entries_;
-  uint64_t next_connection_id_ = 0;
+  uint64_t next_connection_id_;
   bool is_reading_ = false;
+
+  std::unique_ptr<Timer> release_timer_;
 };
 
 }  // namespace pairstore

@@ -14,6 +14,28 @@ constexpr int kStallChecksPerTimeout = 8;
 
 }  // namespace
 
+std::optional<proto::DiskLabel> parse_disk_label(ByteSpan label_slots) {
+  const auto value = SlotPair(kLabelMagic, kBlockSize).load_value(label_slots);
+  auto label = parse_message<proto::DiskLabel>(value.value_or(std::nullopt).value_or(ByteSpan()));
+  return label && label->disk_id() != 0 ? label : std::nullopt;
+}
+
+Status check_transfer_range(uint64_t offset, uint64_t length, uint64_t size_bytes,
+                            std::string_view path) {
+  if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length == 0 ||
+      length > kMaxDiskTransferSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "offset {0} and length {1} must be multiples of {2}, with a length from {2} to {3}", offset,
+        length, kBlockSize, kMaxDiskTransferSize);
+  }
+  if (offset > size_bytes || length > size_bytes - offset) {
+    return make_error(ErrorCode::kOutOfRange, "{} bytes at offset {} exceed the {} bytes of {}",
+                      length, offset, size_bytes, path);
+  }
+  return {};
+}
+
 ShelfDisk::ShelfDisk(Runtime& runtime, ShelfDiskConfig config,
                      Result<std::unique_ptr<DiskFile>> file, CompletionHistory& history,
                      Callback<> on_file_change)
@@ -84,6 +106,7 @@ Task<Status> ShelfDisk::create_label() {
   label.set_disk_id(runtime_.generate_random() | 1U);
   label.set_disk_uuid(runtime_.generate_uuid().to_bytes());
   label.set_size_bytes(get_size());
+  label.set_installation_number(config_.installation_number);
   co_return co_await store_label(std::move(label));
 }
 
@@ -97,9 +120,13 @@ Result<proto::DiskLabel> ShelfDisk::parse_label(ByteSpan file_prefix) {
   const auto value = label_slots_.load_value(file_prefix);
   if (!value) return make_content_error("its label " + value.error().message);
   // The first label has no reservation and fits in one sector, so its write cannot be torn.
-  if (is_all_zero(file_prefix)) return proto::DiskLabel();
+  if (is_all_zero(file_prefix) && !config_.is_device) return proto::DiskLabel();
   auto label = parse_message<proto::DiskLabel>(value->value_or(ByteSpan()));
   if (!label || label->disk_id() == 0) return make_content_error("its label is missing or corrupt");
+  if (label->is_spare() && config_.may_take_spare && label->shelf() == config_.shelf_name &&
+      (label->pool().empty() || label->pool() == config_.pool_name)) {
+    return proto::DiskLabel();
+  }
   if (label->pool() != config_.pool_name || label->shelf() != config_.shelf_name ||
       label->disk_index() != config_.disk_index) {
     return make_content_error(fmt::format(
@@ -184,9 +211,7 @@ Task<Status> ShelfDisk::verify_label() {
   file_->read(0, kDiskLabelSize, completion.make_callback());
   const Result<ByteSpan> slots = co_await completion;
   if (!slots) co_return Status();  // Writes may still work.
-  const auto value = SlotPair(kLabelMagic, kBlockSize).load_value(*slots);
-  const auto stored =
-      parse_message<proto::DiskLabel>(value.value_or(std::nullopt).value_or(ByteSpan()));
+  const std::optional<proto::DiskLabel> stored = parse_disk_label(*slots);
   // A failed write may have landed, so the stored label can be the newer one.
   if (stored && stored->disk_id() == label_.disk_id() &&
       stored->write_generation() >= label_.write_generation()) {
@@ -256,6 +281,17 @@ void ShelfDisk::allocate_space() {
   if (!std::exchange(is_space_allocated_, true)) file_->allocate_space();
 }
 
+void ShelfDisk::admit_session(SessionKey session, std::span<DataThreadFiles* const> threads) {
+  if (const Status status = file_->admit_session(session, threads, config_.disk_index); !status) {
+    Logger(config_.shelf_name)
+        .log_warning("{} is served by one thread: {}", config_.path, status.error().message);
+  }
+}
+
+void ShelfDisk::revoke_session() {
+  if (file_) file_->revoke_session();
+}
+
 void ShelfDisk::clear_write_failure() {
   if (file_) file_->clear_write_failure();
 }
@@ -322,6 +358,7 @@ void ShelfDisk::set_membership_status(Status status) {
     record_probe("shelf.foreign_disk");
     Logger(config_.shelf_name).log_error("disk refused: {}", status.error().message);
   }
+  if (!status) revoke_session();
   membership_status_ = std::move(status);
 }
 
@@ -330,10 +367,17 @@ void ShelfDisk::set_status(Status status) {
     record_probe("shelf.disk_failed");
     Logger(config_.shelf_name).log_error("disk failed: {}", status.error().message);
   }
+  if (!status) revoke_session();
   status_ = std::move(status);
 }
 
 std::unexpected<Error> ShelfDisk::make_content_error(std::string_view problem) const {
+  if (config_.is_device) {
+    return make_error(ErrorCode::kCorruption,
+                      "cannot use {}: {}; connect the original device, or provide a spare with "
+                      "`pairstore disk format`",
+                      config_.path, problem);
+  }
   return make_error(
       ErrorCode::kCorruption,
       "cannot use {}: {}; restore the file, or move it away to get an empty disk, and "

@@ -11,6 +11,13 @@ namespace pairstore {
 inline constexpr SlotPair::Magic kLabelMagic{'P', 'S', 'T', 'L', 'A', 'B', 'E', 'L'};
 inline constexpr uint64_t kDiskLabelSize = 2 * kBlockSize;
 
+// Returns the label in the first kDiskLabelSize bytes of a disk, or nullopt if they hold none.
+std::optional<proto::DiskLabel> parse_disk_label(ByteSpan label_slots);
+
+// Fails unless the request covers whole blocks within a disk of size_bytes, whose file is path.
+Status check_transfer_range(uint64_t offset, uint64_t length, uint64_t size_bytes,
+                            std::string_view path);
+
 // What the cluster file says about one disk.
 struct ShelfDiskConfig {
   std::string path;
@@ -21,6 +28,9 @@ struct ShelfDiskConfig {
   uint64_t size_bytes = 0;
   DiskAllocation allocation = DiskAllocation::kSparse;
   Duration stall_timeout{};
+  bool is_device = false;       // An empty device is not labelled: only `disk format` does that.
+  bool may_take_spare = false;  // A spare's label is replaced by one for this disk.
+  uint64_t installation_number = 0;  // Of a device. See DiskLabel.
 };
 
 // A disk file and its label. Offsets count from the end of the label.
@@ -62,7 +72,9 @@ class ShelfDisk {
   // See DiskFile. Only the first call has an effect.
   void allocate_space();
 
-  // See MonitoredDiskFile.
+  // See MonitoredDiskFile. A failure of the disk also revokes the session.
+  void admit_session(SessionKey session, std::span<DataThreadFiles* const> threads);
+  void revoke_session();
   void clear_write_failure();
   Task<> wait_until_idle();
 
@@ -80,6 +92,7 @@ class ShelfDisk {
   [[nodiscard]] Status check_progress() const;
   [[nodiscard]] const ShelfDiskConfig& get_config() const { return config_; }
   [[nodiscard]] uint64_t get_size() const;
+  [[nodiscard]] bool is_open() const { return file_.has_value(); }
   [[nodiscard]] bool is_label_loaded() const { return label_.disk_id() != 0; }
   [[nodiscard]] bool is_empty_without_space() const { return is_empty_without_space_; }
   // Empty until the label is loaded.
@@ -90,7 +103,7 @@ class ShelfDisk {
  private:
   Task<Status> read_or_create_label();
   Task<Status> create_label();
-  // Returns an empty label for an empty disk.
+  // Returns an empty label for an empty file, and for a spare that this disk may take.
   Result<proto::DiskLabel> parse_label(ByteSpan file_prefix);
   [[nodiscard]] Status check_size(const proto::DiskLabel& label) const;
   // Verifies the stored label, and then writes it with change applied, unless change is null.

@@ -4,28 +4,16 @@
 #include "base/test_hooks.h"
 #include "protocol/endpoints.h"
 #include "runtime/periodic_timer.h"
+#include "shelf/server/data_thread_group.h"
 #include "shelf/server/device_queue.h"
 #include "shelf/server/disk_set.h"
+#include "shelf/server/forwarded_writes.h"
+#include "shelf/server/log_forwarder.h"
 #include "shelf/server/spare_space.h"
 #include "shelf/server/write_throttle.h"
 
 namespace pairstore {
 namespace {
-
-Status check_range(const ShelfDisk& disk, uint64_t offset, uint64_t length) {
-  if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length == 0 ||
-      length > kMaxDiskTransferSize) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "offset {0} and length {1} must be multiples of {2}, with a length from {2} to {3}", offset,
-        length, kBlockSize, kMaxDiskTransferSize);
-  }
-  if (offset > disk.get_size() || length > disk.get_size() - offset) {
-    return make_error(ErrorCode::kOutOfRange, "{} bytes at offset {} exceed the {} bytes of {}",
-                      length, offset, disk.get_size(), disk.get_config().path);
-  }
-  return {};
-}
 
 // Returns the reply to ShelfOpcode::kSearchLog.
 ByteSpan truncate_after_last_header(ByteSpan blocks, const LsnRange& range) {
@@ -39,6 +27,12 @@ ByteSpan truncate_after_last_header(ByteSpan blocks, const LsnRange& range) {
   return {};
 }
 
+InstallSource get_install_source(const ShelfRequest& request) {
+  if (request.opcode == ShelfOpcode::kInstallSpare) return InstallSource::kSpare;
+  // An operator replaces a bad disk. The owner reinstalls one that only has outdated contents.
+  return request.epoch == 0 ? InstallSource::kSpareOrSameDisk : InstallSource::kSameDiskOrSpare;
+}
+
 class PoolShelfServer final : public ShelfServer,
                               private ShelfConnections::Handler,
                               private DeviceQueue::Handler {
@@ -48,20 +42,27 @@ class PoolShelfServer final : public ShelfServer,
       : runtime_(runtime),
         endpoint_(endpoint),
         logger_(fmt::format("{}/{}", endpoint.node_name, endpoint.pool_name)),
-        disks_(runtime, std::move(history)),
+        history_(std::move(history)),
         connections_(*this),
+        data_threads_(runtime, connections_, *this),
+        disks_(runtime, history_),
         device_queue_(runtime, *this, /*max_transfer_time=*/notice_interval),
         throttle_(runtime, std::bind_front(&PoolShelfServer::admit_io, this)),
-        progress_timer_(runtime, notice_interval,
-                        [this] { connections_.report_progress(disks_.check_progress()); }),
+        forwarded_writes_(std::bind_front(&PoolShelfServer::start_forwarded_write, this)),
+        progress_timer_(runtime, notice_interval, [this] { report_progress(); }),
         control_condition_(runtime) {}
 
   Status start_serving(const PoolLocator& pool, size_t shelf_index,
+                       const DataThreadOptions& thread_options,
                        std::optional<std::string> reader_name) {
     reader_name_ = std::move(reader_name);
     if (auto status = disks_.open_disks(pool, shelf_index, reader_name_.has_value()); !status)
       return status;
     if (!reader_name_) spare_space_.emplace(runtime_, pool, shelf_index).allocate_if_needed();
+    is_in_memory_ =
+        runtime_.is_in_memory(pool.get_pair().shelves[shelf_index].directory).value_or(false);
+    forwarder_.emplace(runtime_, pool);
+    if (auto status = start_data_threads(pool, thread_options); !status) return status;
     auto listener =
         listen_for_connections(runtime_, runtime_, endpoint_,
                                std::bind_front(&ShelfConnections::add_connection, &connections_));
@@ -79,21 +80,53 @@ class PoolShelfServer final : public ShelfServer,
 
   void set_data_write_limit(uint64_t bytes_per_second) override {
     throttle_.set_limit(bytes_per_second);
+    data_threads_.get_limits().allows_writes = bytes_per_second == 0;
   }
 
   [[nodiscard]] ShelfStatistics get_statistics() const override {
     ShelfStatistics statistics = statistics_;
+    data_threads_.add_statistics(statistics);
     statistics.reserved_epoch = disks_.get_reserved_epoch();
     statistics.failed_disk_count = std::ranges::count_if(
         disks_.get_state().disks(), [](const auto& disk) { return !disk.failure().empty(); });
+    statistics.spare_count = disks_.count_spares();
     return statistics;
   }
 
  private:
+  Status start_data_threads(const PoolLocator& pool, const DataThreadOptions& thread_options) {
+    if (reader_name_) return {};
+    const Status status = data_threads_.start_threads(pool, *history_, thread_options);
+    if (!status || data_threads_.is_empty()) return status;
+    disks_.set_data_threads(data_threads_.list_files());
+    update_thread_limits();
+    return {};
+  }
+
+  // A data thread does not queue, so on a slow device it keeps to the window that is measured here.
+  void update_thread_limits() {
+    const DeviceWindow* window = device_queue_.find_limiting_window();
+    const uint64_t size_bytes = window != nullptr ? window->get_size() : DeviceWindow::kMaxSize;
+    DataThread::Limits& limits = data_threads_.get_limits();
+    if (limits.max_in_flight_bytes == size_bytes) return;
+    limits.max_in_flight_bytes = size_bytes;
+    limits.max_transfer_size =
+        window != nullptr ? window->get_max_transfer_size() : kMaxDiskTransferSize;
+  }
+
+  void report_progress() {
+    const Status disk_status = disks_.check_progress();
+    connections_.report_progress(disk_status);
+    data_threads_.report_progress(disk_status);
+    if (forwarder_) forwarder_->close_silent_connections();
+    update_thread_limits();
+  }
+
   void handle_request(const ReceivedShelfRequest& request, ByteSpan payload) override {
     if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
       runtime_.request_polling();
     }
+    if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id);
     dispatch_request(request, payload);
   }
 
@@ -101,12 +134,13 @@ class PoolShelfServer final : public ShelfServer,
     erase_requests(control_queue_, connection_id);
     throttle_.drop_writes(connection_id);
     device_queue_.drop_requests(connection_id);
+    forwarded_writes_.drop_requests(connection_id);
   }
 
   void dispatch_request(const ReceivedShelfRequest& request, ByteSpan payload) {
     switch (request.opcode) {
       case ShelfOpcode::kKeepalive:
-        send_status(request, {});
+        send_reply(request, Bytes(std::min(request.length, kMaxKeepaliveReplySize), std::byte{0}));
         return;
       case ShelfOpcode::kCheckSession:
         send_status(request, disks_.check_session(request));
@@ -119,10 +153,14 @@ class PoolShelfServer final : public ShelfServer,
         send_status(request, status ? disks_.record_heartbeat() : status);
         return;
       }
+      case ShelfOpcode::kListDevices:
+        send_reply(request, view_as_bytes(disks_.list_devices().SerializeAsString()));
+        return;
       case ShelfOpcode::kInspect:
       case ShelfOpcode::kReserve:
       case ShelfOpcode::kWriteMailbox:
       case ShelfOpcode::kInstallDisk:
+      case ShelfOpcode::kInstallSpare:
       case ShelfOpcode::kAssignMembership:
       case ShelfOpcode::kGrowDisks:
         control_queue_.push_back({request, copy_bytes(payload)});
@@ -142,6 +180,13 @@ class PoolShelfServer final : public ShelfServer,
       case ShelfOpcode::kSearchLog:
         start_search(request, payload);
         return;
+      case ShelfOpcode::kWriteAndForward:
+      case ShelfOpcode::kWriteForwarded:
+      case ShelfOpcode::kSupplyData:
+        if (const Status status = start_forwarding(request, payload); !status) {
+          send_status(request, status);
+        }
+        return;
     }
     send_status(request, make_error(ErrorCode::kInvalidArgument, "opcode {} is unknown",
                                     std::to_underlying(request.opcode)));
@@ -156,6 +201,43 @@ class PoolShelfServer final : public ShelfServer,
     request.opcode = ShelfOpcode::kRead;
     request.searched_lsns = consume_struct<LsnRange>(payload);
     admit_io(request, {});
+  }
+
+  // Answers request unless it fails.
+  Status start_forwarding(ReceivedShelfRequest request, ByteSpan payload) {
+    if (Status status = disks_.check_session(request); !status) return status;
+    const bool is_source = request.opcode == ShelfOpcode::kWriteAndForward;
+    const size_t min_size = is_source ? sizeof(ForwardTarget) : sizeof(uint64_t);
+    if (request.disk_index != kLogDiskIndex || payload.size() < min_size) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "forwarding has disk index {} and {} bytes, expected {} and at least {}",
+                        request.disk_index, payload.size(), kLogDiskIndex, min_size);
+    }
+    if (is_source) {
+      const ForwardTarget target = consume_struct<ForwardTarget>(payload).value_or(ForwardTarget());
+      const Status status = forwarder_->forward_data(request.epoch, target, payload);
+      request.opcode = ShelfOpcode::kWriteDurable;
+      return status ? start_io(request, payload) : status;
+    }
+    const uint64_t transfer_id = consume_struct<uint64_t>(payload).value_or(0);
+    if (request.opcode == ShelfOpcode::kWriteForwarded) {
+      forwarded_writes_.add_request(request, transfer_id);
+    } else {
+      forwarded_writes_.add_data(request, transfer_id, payload);
+      send_status(request, {});
+    }
+    return {};
+  }
+
+  void start_forwarded_write(ReceivedShelfRequest request, ByteSpan data) {
+    Status status = disks_.check_session(request);
+    if (status && data.size() != request.length) {
+      status = make_error(ErrorCode::kInvalidArgument, "{} bytes were supplied for a write of {}",
+                          data.size(), request.length);
+    }
+    request.opcode = ShelfOpcode::kWriteDurable;
+    if (status) status = start_io(request, data);
+    if (!status) send_status(request, status);
   }
 
   Status release_spare_space(const ShelfRequest& request) {
@@ -184,7 +266,10 @@ class PoolShelfServer final : public ShelfServer,
     }
     const bool is_read = request.opcode == ShelfOpcode::kRead;
     const size_t length = is_read ? request.length : payload.size();
-    if (auto status = check_range(disk, request.offset, length); !status) return status;
+    if (auto status =
+            check_transfer_range(request.offset, length, disk.get_size(), disk.get_config().path);
+        !status)
+      return status;
     (is_read ? statistics_.read_bytes : statistics_.written_bytes) += length;
     if (request.disk_index == kLogDiskIndex) {
       (is_read ? statistics_.log_read_bytes : statistics_.log_written_bytes) += length;
@@ -235,7 +320,10 @@ class PoolShelfServer final : public ShelfServer,
     const bool is_installation = request.opcode == ShelfOpcode::kInstallDisk;
     if (!is_installation || request.epoch != 0) status = disks_.check_session(request);
     if (!status) co_return forward_error(status);
-    if (is_installation) co_return co_await disks_.install_disk(request.disk_index, request.offset);
+    if (is_installation || request.opcode == ShelfOpcode::kInstallSpare) {
+      co_return co_await disks_.install_disk(request.disk_index, request.offset,
+                                             get_install_source(request));
+    }
     if (request.opcode == ShelfOpcode::kAssignMembership) {
       status = co_await assign_membership(payload);
     } else {
@@ -272,6 +360,9 @@ class PoolShelfServer final : public ShelfServer,
       logger_.log_info("reserved by {} under epoch {}", reservation->holder(),
                        reservation->epoch());
       throttle_.release_all_writes();  // They have an old token, and must not delay the new holder.
+      forwarded_writes_.end_session();
+      state->set_can_forward_log(true);
+      state->set_is_in_memory(is_in_memory_);
     }
     co_return state;
   }
@@ -284,11 +375,16 @@ class PoolShelfServer final : public ShelfServer,
   void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) override {
     ++statistics_.reply_count;
     if (!result) ++statistics_.error_count;
-    connections_.send_reply(
-        request, disks_.get_reserved_epoch(),
+    const Result<ByteSpan> reply =
         result && request.searched_lsns
             ? Result<ByteSpan>(truncate_after_last_header(*result, *request.searched_lsns))
-            : result);
+            : result;
+    if (DataThread* thread = data_threads_.find_thread(request.connection_id)) {
+      thread->send_reply(request, disks_.get_reserved_epoch(), reply);
+      update_thread_limits();
+    } else {
+      connections_.send_reply(request, disks_.get_reserved_epoch(), reply);
+    }
   }
 
   void send_status(const ReceivedShelfRequest& request, const Status& status) {
@@ -296,15 +392,20 @@ class PoolShelfServer final : public ShelfServer,
   }
 
   Runtime& runtime_;
+  bool is_in_memory_ = false;
   Endpoint endpoint_;
   Logger logger_;
   ShelfStatistics statistics_;
+  std::shared_ptr<CompletionHistory> history_;
+  ShelfConnections connections_;
+  DataThreadGroup data_threads_;
   DiskSet disks_;
   std::optional<std::string> reader_name_;  // Set if the server is read-only.
   std::optional<SpareSpace> spare_space_;
-  ShelfConnections connections_;
   DeviceQueue device_queue_;
   WriteThrottle throttle_;
+  ForwardedWrites forwarded_writes_;
+  std::optional<LogForwarder> forwarder_;
   PeriodicTimer progress_timer_;
   std::deque<QueuedShelfRequest> control_queue_;  // Bounded by the connections' limits.
   Condition control_condition_;
@@ -317,28 +418,32 @@ class PoolShelfServer final : public ShelfServer,
 Result<std::unique_ptr<ShelfServer>> start_server(Runtime& runtime, const PoolLocator& pool,
                                                   size_t shelf_index,
                                                   std::shared_ptr<CompletionHistory> history,
+                                                  const DataThreadOptions& thread_options,
                                                   std::optional<std::string> reader_name) {
   auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index),
                                                   pool.get_settings().detection.shelf_timeout / 4,
                                                   std::move(history));
-  if (auto status = server->start_serving(pool, shelf_index, std::move(reader_name)); !status)
+  if (auto status =
+          server->start_serving(pool, shelf_index, thread_options, std::move(reader_name));
+      !status)
     return forward_error(status);
   return server;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<ShelfServer>> start_shelf_server(
-    Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-    std::shared_ptr<CompletionHistory> history) {
-  return start_server(runtime, pool, shelf_index, std::move(history), std::nullopt);
+Result<std::unique_ptr<ShelfServer>> start_shelf_server(Runtime& runtime, const PoolLocator& pool,
+                                                        size_t shelf_index,
+                                                        std::shared_ptr<CompletionHistory> history,
+                                                        const DataThreadOptions& thread_options) {
+  return start_server(runtime, pool, shelf_index, std::move(history), thread_options, std::nullopt);
 }
 
 Result<std::unique_ptr<ShelfServer>> start_read_only_shelf_server(Runtime& runtime,
                                                                   const PoolLocator& pool,
                                                                   size_t shelf_index,
                                                                   std::string reader_name) {
-  return start_server(runtime, pool, shelf_index, std::make_shared<CompletionHistory>(),
+  return start_server(runtime, pool, shelf_index, std::make_shared<CompletionHistory>(), {},
                       std::move(reader_name));
 }
 

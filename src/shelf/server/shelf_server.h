@@ -11,13 +11,23 @@ namespace pairstore {
 struct ShelfStatistics {
   Epoch reserved_epoch = 0;
   size_t failed_disk_count = 0;
+  std::optional<size_t> spare_count;  // Empty if the shelf has no devices.
   // Since the server started.
   uint64_t reply_count = 0;
+  uint64_t data_thread_reply_count = 0;  // Part of reply_count.
   uint64_t error_count = 0;
   uint64_t read_bytes = 0;
   uint64_t log_read_bytes = 0;  // Part of read_bytes.
   uint64_t written_bytes = 0;
   uint64_t log_written_bytes = 0;  // Part of written_bytes.
+};
+
+struct DataThreadOptions {
+  size_t core_count = 0;  // Of the process. It determines the number of data threads.
+  // Returns the time for which the loop of a Runtime has neither waited nor polled.
+  std::function<Duration(Runtime&)> get_busy_time = [](Runtime& /*runtime*/) {
+    return Duration::zero();
+  };
 };
 
 // Serves shelf_protocol.h for the disks that one pool has in one shelf. Destroying it stops
@@ -37,7 +47,8 @@ class ShelfServer {
 // one shelf share history.
 Result<std::unique_ptr<ShelfServer>> start_shelf_server(
     Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-    std::shared_ptr<CompletionHistory> history = std::make_shared<CompletionHistory>());
+    std::shared_ptr<CompletionHistory> history = std::make_shared<CompletionHistory>(),
+    const DataThreadOptions& thread_options = {});
 
 // Like start_shelf_server(), but creates and changes no file. Only reader_name can reserve it, and
 // must not write.

@@ -16,10 +16,12 @@ SpareSpace::SpareSpace(Runtime& runtime, const PoolLocator& pool, size_t shelf_i
       path_(fmt::format("{}/{}.spare", directory_, pool.get_pool().name)),
       size_bytes_(pool.get_pair().get_journal_region_size()),
       next_allocation_time_(runtime.get_time()) {
-  if (pool.get_settings().shelf.preallocate) return;
+  const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
+  if (pool.get_settings().shelf.preallocate || shelf.has_devices() || !shelf.has_data_disks) return;
   for (const PoolConfig& config : pool.get_pair().pools) {
-    sparse_disk_bytes_ += config.data_disks_per_shelf *
-                          get_target_data_disk_size(config, get_columns_per_shelf(config));
+    sparse_disk_bytes_ +=
+        config.data_disks_per_shelf *
+        get_target_data_disk_size(config, get_columns_per_shelf(config), pool.get_shelf_count());
   }
 }
 

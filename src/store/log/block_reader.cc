@@ -1,6 +1,5 @@
 #include "store/log/block_reader.h"
 
-#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 
 namespace pairstore {
@@ -21,25 +20,121 @@ std::unexpected<Error> make_lost_block_error(VolumeId volume_id, uint64_t block_
                     block_index * kBlockSize, volume_id);
 }
 
+bool is_whole_block(BlockPointer pointer) {
+  return is_stored_block(pointer) || pointer.address == 0;
+}
+
+SectorMask get_needed_sectors(const StoreRead& read, size_t block_index) {
+  return read.unneeded_sectors.empty()
+             ? kAllSectors
+             : static_cast<SectorMask>(~read.unneeded_sectors[block_index]);
+}
+
 }  // namespace
 
 void BlockReader::read_sectors(const ReadView& view, const StoreRead& read,
                                Callback<Status> on_complete) {
   PAIRSTORE_CHECK(read.destination.size() == read.range.block_count * kBlockSize);
-  reads_.add_task(
-      run_read(view, read.range, read.unneeded_sectors, read.destination, std::move(on_complete)));
+  absl::InlinedVector<BlockPointer, kMaxCachedReadBlocks> pointers(read.range.block_count);
+  if (try_find_block_pointers(pages_, view.map, read.range, find_view_cache(view), scanned_entries_,
+                              pointers) &&
+      std::ranges::all_of(pointers, is_whole_block)) {
+    read_whole_blocks(view, read, pointers, std::move(on_complete));
+  } else {
+    slow_reads_.add_task(run_slow_read(view, {read.range, read.unneeded_sectors, read.destination,
+                                              std::move(on_complete), read.is_for_checkpoint}));
+  }
 }
 
-Task<> BlockReader::run_read(const ReadView& view, BlockRange range, SectorMasks unneeded_sectors,
-                             MutableByteSpan destination, Callback<Status> on_complete) {
+Task<> BlockReader::run_slow_read(const ReadView& view, StoreRead read) {
   const uint64_t unavailable_pages = pages_.get_counters().unavailable_pages;
-  Status status = co_await fill_destination(view, range, unneeded_sectors, destination);
-  if (!status && pages_.get_counters().unavailable_pages != unavailable_pages) {
+  const BlockRange range = read.range;
+  const std::vector<BlockPointer> pointers =
+      co_await find_block_pointers(pages_, view.map, range, find_view_cache(view));
+  Status status;
+  for (size_t index = 0; status && index < pointers.size(); ++index) {
+    const SectorMask sectors = get_needed_sectors(read, index);
+    if (is_whole_block(pointers[index]) || sectors == 0) continue;
+    if (pointers[index] == kPartialBlock) {
+      status = co_await read_partial_block(view.map, range.volume_id, range.first_block + index,
+                                           sectors, &read.destination[index * kBlockSize]);
+    } else {
+      status = make_lost_block_error(range.volume_id, range.first_block + index, pointers[index]);
+    }
+  }
+  if (status) {
+    read_whole_blocks(view, read, pointers, std::exchange(read.on_complete, nullptr));
+    co_return;
+  }
+  if (pages_.get_counters().unavailable_pages != unavailable_pages) {
     status.error().code = ErrorCode::kUnavailable;
   }
-  if (!status && status.error().code != ErrorCode::kUnavailable)
-    on_failure_(view.map.family_ids.get_family_id(range.volume_id), get_block_interval(range));
-  std::exchange(on_complete, nullptr)(std::move(status));
+  report_failure(view, range, status);
+  std::exchange(read.on_complete, nullptr)(std::move(status));
+}
+
+void BlockReader::read_whole_blocks(const ReadView& view, const StoreRead& read,
+                                    std::span<const BlockPointer> pointers,
+                                    Callback<Status> on_complete) {
+  BlockReads blocks;
+  for (size_t index = 0; index < pointers.size(); ++index) {
+    const BlockPointer pointer = pointers[index];
+    std::byte* block = &read.destination[index * kBlockSize];
+    if (get_needed_sectors(read, index) == 0) continue;
+    if (pointer.address == 0) {
+      std::memset(block, 0, kBlockSize);
+    } else if (is_stored_block(pointer) && !cache_.try_copy_block(pointer, block)) {
+      blocks.push_back({pointer, block});
+    }
+  }
+  const BlockRange next_range = read_ahead_ != nullptr && !read.is_for_checkpoint
+                                    ? read_ahead_->record_read(read.range)
+                                    : BlockRange();
+  if (blocks.empty()) {
+    on_complete({});
+    return;
+  }
+  DiskRead& disk_read = disk_reads_.acquire_slot();
+  disk_read = {&view, read.range, std::move(blocks), std::move(on_complete)};
+  const auto on_read = [this, &disk_read](Status status) {
+    finish_disk_read(disk_read, std::move(status));
+  };
+  if (read_ahead_ == nullptr) {
+    pages_.get_blocks().read_blocks(disk_read.blocks, on_read);
+    return;
+  }
+  // The read can complete inside the call, and so release the view.
+  const std::vector<BlockPointer> next_pointers = find_stored_blocks(view, next_range);
+  read_ahead_->read_blocks(disk_read.blocks, on_read);
+  read_ahead_->prefetch_blocks(next_pointers);
+}
+
+std::vector<BlockPointer> BlockReader::find_stored_blocks(const ReadView& view, BlockRange range) {
+  if (range.block_count == 0) return {};
+  std::vector<BlockPointer> pointers(range.block_count);
+  // A failure leaves the pointers that were found before it.
+  try_find_block_pointers(pages_, view.map, range, find_view_cache(view), scanned_entries_,
+                          pointers);
+  std::erase_if(pointers, std::not_fn(is_stored_block));
+  return pointers;
+}
+
+void BlockReader::finish_disk_read(DiskRead& read, Status status) {
+  if (!status) {
+    report_failure(*read.view, read.range, status);
+  } else if (read.range.block_count <= kMaxCachedReadBlocks &&
+             clock_.get_time() - clock_.get_wake_time() <= kMaxCachingIterationDuration) {
+    for (const BlockRead& block : read.blocks) {
+      cache_.record_miss(block.pointer.address, block.destination);
+    }
+  }
+  disk_reads_.release_slot(read);
+  std::exchange(read.on_complete, nullptr)(std::move(status));
+}
+
+void BlockReader::report_failure(const ReadView& view, BlockRange range, const Status& status) {
+  if (status.error().code == ErrorCode::kUnavailable) return;
+  on_failure_(view.map.family_ids.get_family_id(range.volume_id), get_block_interval(range));
 }
 
 Task<Status> BlockReader::read_partial_block(const BlockMapState& map, VolumeId volume_id,
@@ -61,60 +156,6 @@ Task<Status> BlockReader::read_partial_block(const BlockMapState& map, VolumeId 
     copy_sectors(part.sectors, contents->data(), destination);
   }
   co_return Status();
-}
-
-Task<Status> BlockReader::fill_destination(const ReadView& view, BlockRange range,
-                                           const SectorMasks& unneeded_sectors,
-                                           MutableByteSpan destination) {
-  const BlockMapState& map = view.map;
-  ChunkViewCache* views =
-      view.checkpoint_number == views_.get_checkpoint_number() ? &views_ : nullptr;
-  const std::vector<BlockPointer> pointers =
-      co_await find_block_pointers(pages_, map, range, views);
-  absl::InlinedVector<BlockRead, 4> reads;
-  for (size_t index = 0; index < pointers.size(); ++index) {
-    const BlockPointer pointer = pointers[index];
-    std::byte* block = &destination[index * kBlockSize];
-    if (is_stored_block(pointer)) {
-      if (!copy_from_cache(pointer, block)) reads.push_back({pointer, block});
-    } else if (pointer.address == 0) {
-      std::memset(block, 0, kBlockSize);
-    } else if (pointer == kPartialBlock) {
-      const SectorMask sectors = unneeded_sectors.empty() ? kAllSectors : ~unneeded_sectors[index];
-      const Status status = co_await read_partial_block(map, range.volume_id,
-                                                        range.first_block + index, sectors, block);
-      if (!status) co_return status;
-    } else {
-      co_return make_lost_block_error(range.volume_id, range.first_block + index, pointer);
-    }
-  }
-  if (reads.empty()) co_return Status();
-
-  Completion<Status> completion;
-  pages_.get_blocks().read_blocks(reads, completion.make_callback());
-  Status status = co_await completion;
-  if (status && range.block_count <= kMaxCachedReadBlocks) insert_into_cache(reads);
-  co_return status;
-}
-
-bool BlockReader::copy_from_cache(BlockPointer pointer, std::byte* destination) {
-  const auto copy_block = [destination](const auto& cached) {
-    std::memcpy(destination, cached.data(), kBlockSize);
-  };
-  if (!cache_.visit_entry(pointer.address, copy_block)) return false;
-  record_probe("store.read_cache_hit");
-  if (is_checksum_correct({destination, kBlockSize}, pointer.checksum)) return true;
-  cache_.erase_entry(pointer.address);
-  return false;
-}
-
-void BlockReader::insert_into_cache(std::span<const BlockRead> reads) {
-  if (clock_.get_time() - clock_.get_wake_time() > kMaxCachingIterationDuration) return;
-  for (const BlockRead& read : reads) {
-    cache_.insert_entry(read.pointer.address, CachePriority::kLow, [&read](auto& cached) {
-      std::memcpy(cached.data(), read.destination, kBlockSize);
-    });
-  }
 }
 
 }  // namespace pairstore

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "base/slot_pool.h"
 #include "base/task_set.h"
+#include "store/log/read_ahead.h"
 #include "store/log/read_view.h"
 #include "store/log/store_caches.h"
 #include "store/map/block_lookup.h"
@@ -13,8 +15,14 @@ class BlockReader {
   using FailureHandler = std::function<void(FamilyId, BlockInterval)>;
 
   // on_failure receives the blocks of each read that fails, other than with kUnavailable.
-  BlockReader(const Clock& clock, PageStore& pages, DataCache& cache, FailureHandler on_failure)
-      : clock_(clock), pages_(pages), cache_(cache), on_failure_(std::move(on_failure)) {}
+  // read_ahead, unless null, has the source of pages.
+  BlockReader(const Clock& clock, PageStore& pages, DataCache& cache, FailureHandler on_failure,
+              ReadAhead* read_ahead = nullptr)
+      : clock_(clock),
+        pages_(pages),
+        cache_(cache),
+        read_ahead_(read_ahead),
+        on_failure_(std::move(on_failure)) {}
 
   // Implements Store::start_read(), without the callbacks of read. view stays valid, and its
   // checkpoint pinned, until on_complete runs.
@@ -25,22 +33,40 @@ class BlockReader {
   }
 
  private:
-  Task<> run_read(const ReadView& view, BlockRange range, SectorMasks unneeded_sectors,
-                  MutableByteSpan destination, Callback<Status> on_complete);
-  Task<Status> fill_destination(const ReadView& view, BlockRange range,
-                                const SectorMasks& unneeded_sectors, MutableByteSpan destination);
+  using BlockReads = absl::InlinedVector<BlockRead, 2>;
+
+  // Reuses its memory from one read to the next.
+  struct DiskRead {
+    const ReadView* view;
+    BlockRange range;
+    BlockReads blocks;
+    Callback<Status> on_complete;
+  };
+
+  // For a read that needs a page from the disks, or has a partial or lost block.
+  Task<> run_slow_read(const ReadView& view, StoreRead read);
+  // Reads the holes and the whole stored blocks among pointers, and ignores the others.
+  void read_whole_blocks(const ReadView& view, const StoreRead& read,
+                         std::span<const BlockPointer> pointers, Callback<Status> on_complete);
+  // Returns those that the cached map pages reveal.
+  std::vector<BlockPointer> find_stored_blocks(const ReadView& view, BlockRange range);
+  void finish_disk_read(DiskRead& read, Status status);
+  void report_failure(const ReadView& view, BlockRange range, const Status& status);
+  ChunkViewCache* find_view_cache(const ReadView& view) {
+    return view.checkpoint_number == views_.get_checkpoint_number() ? &views_ : nullptr;
+  }
   Task<Status> read_partial_block(const BlockMapState& map, VolumeId volume_id,
                                   uint64_t block_index, SectorMask sectors, std::byte* destination);
-  // Returns false if the block is not cached, or its cached copy is damaged.
-  bool copy_from_cache(BlockPointer pointer, std::byte* destination);
-  void insert_into_cache(std::span<const BlockRead> reads);
 
   const Clock& clock_;
   PageStore& pages_;
   DataCache& cache_;
+  ReadAhead* read_ahead_;
   ChunkViewCache views_;
   FailureHandler on_failure_;
-  TaskSet reads_;
+  EntryVector scanned_entries_;
+  SlotPool<DiskRead> disk_reads_;
+  TaskSet slow_reads_;
 };
 
 }  // namespace pairstore

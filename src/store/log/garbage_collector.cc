@@ -60,9 +60,11 @@ Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
                      ? keys.end
                      : scanned.entries.back().key.get_group_end();
     for (const TreeEntry& entry : scanned.entries) {
-      const auto segment = found.find(get_segment_id(entry.value));
+      const Location location = decode_location(entry);
+      const auto segment = found.find(get_segment_id(location.pointer.address));
       if (segment == found.end()) continue;
-      segment->second.push_back({entry.get_pointer(), make_block_tag(BlockKind::kData, entry.key)});
+      segment->second.push_back(
+          {location.pointer, make_data_tag(entry.key, location.lost_sectors)});
     }
     co_await pages.get_slicer().reserve_time(kLocationScanCost * scanned.entries.size());
   }
@@ -90,6 +92,22 @@ Task<Status> GarbageCollector::collect_garbage() {
   co_return status_;
 }
 
+void GarbageCollector::prefetch_victims(const std::shared_ptr<const ReadView>& view) {
+  uint64_t move_count = data_move_count_ + (data_move_count_ / 4);
+  if (move_count == 0 || !prefetcher_.is_enabled() || is_short_of_space()) return;
+  for (const SegmentId segment_id : list_victims(Purpose::kFreeSpace)) {
+    const SegmentUsage& usage = log_.get_segments().at(segment_id);
+    if (!usage.holds_data() || exceptions_.damaged_ids.contains(segment_id)) continue;
+    const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
+    const uint64_t expected_live_blocks = uint64_t{step} * usage.live_blocks / usage.end_offset;
+    for (uint32_t offset = usage.collected_offset; offset < usage.end_offset; offset += step) {
+      const StripeRange range{segment_id, offset, std::min(offset + step, usage.end_offset)};
+      if (move_count-- == 0 || !prefetcher_.prefetch_range(range, expected_live_blocks, view))
+        return;
+    }
+  }
+}
+
 Task<std::vector<TaggedBlock>> GarbageCollector::rewrite_pages(std::vector<TaggedBlock> pages) {
   std::vector<TaggedBlock> rewritten_pages;
   for (size_t index = 0; index < pages.size() && has_space_for(1); ++index) {
@@ -105,6 +123,8 @@ Task<std::vector<TaggedBlock>> GarbageCollector::rewrite_pages(std::vector<Tagge
 }
 
 std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
+  // With its last free segments, a transaction must take the victims that free the most.
+  const bool prefers_prefetched = !is_short_of_space();
   std::vector<std::pair<uint32_t, SegmentId>> candidates;
   for (const auto& [segment_id, usage] : log_.get_segments()) {
     if (usage.live_blocks == 0 || !log_.is_collectable(segment_id)) continue;
@@ -114,14 +134,21 @@ std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
                                  : exceptions_.needs_relocation(log_, segment_id);
     if (!is_eligible || exceptions_.blocked_ids.contains(segment_id)) continue;
     if (failed_ids_.contains(segment_id)) continue;
-    // A partly collected segment is finished first.
-    candidates.emplace_back(usage.collected_offset > 0 ? 0 : live_blocks, segment_id);
+    // A partly collected segment is finished first, and then those that have been read.
+    const uint64_t cost =
+        prefers_prefetched && prefetcher_.has_segment(segment_id) ? 1 : 1 + live_blocks;
+    candidates.emplace_back(usage.collected_offset > 0 ? 0 : cost, segment_id);
   }
   std::ranges::sort(candidates);
   std::vector<SegmentId> victims;
   victims.reserve(candidates.size());
   for (const auto& [cost, segment_id] : candidates) victims.push_back(segment_id);
   return victims;
+}
+
+bool GarbageCollector::is_short_of_space() const {
+  return !exceptions_.damaged_ids.empty() ||
+         log_.get_array().get_free_segment_count() <= plan_.min_free_segments + kStreamCount;
 }
 
 bool GarbageCollector::should_continue(Purpose purpose) const {
@@ -162,6 +189,7 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
       if (!moves_.empty()) co_await finish_oldest_move();
       continue;
     }
+    if (purpose == Purpose::kFreeSpace && usage.holds_data()) ++data_move_count_;
     reclaimed_blocks_ +=
         scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
     moves_.push_back(
@@ -176,6 +204,8 @@ Task<Result<BlockMapWriter::Relocation>> GarbageCollector::move_stripes(SegmentI
                                                                         uint32_t offset,
                                                                         uint32_t end_offset) {
   const bool may_destroy = exceptions_.discarded_ids.contains(segment_id);
+  std::optional<LoadedBlocks> loaded = prefetcher_.take_blocks({segment_id, offset, end_offset});
+  if (loaded && !may_destroy) co_return co_await writer_.relocate_loaded_blocks(std::move(*loaded));
   std::vector<TaggedBlock> blocks;
   while (offset < end_offset) {
     const Result<StripeSummary> summary =

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "store/log/space_policy.h"
+#include "store/log/victim_prefetcher.h"
 #include "store/map/block_map_writer.h"
 
 namespace pairstore {
@@ -50,12 +51,21 @@ class GarbageCollector {
  public:
   // Segments that cannot be collected stay allocated, and are added to exceptions.blocked_ids.
   GarbageCollector(SegmentLog& log, BlockMapWriter& writer, const SpacePlan& plan,
-                   SegmentExceptions& exceptions, const Logger& logger)
-      : log_(log), writer_(writer), plan_(plan), exceptions_(exceptions), logger_(logger) {}
+                   SegmentExceptions& exceptions, VictimPrefetcher& prefetcher,
+                   const Logger& logger)
+      : log_(log),
+        writer_(writer),
+        plan_(plan),
+        exceptions_(exceptions),
+        prefetcher_(prefetcher),
+        logger_(logger) {}
 
   // Collects the emptiest segments until the plan's target is met. Then collects a bounded part of
   // the segments that need relocation. After a failure the transaction must be rolled back.
   Task<Status> collect_garbage();
+  // Has the victims of the next transaction loaded, on the assumption that it collects a little
+  // more than this one. view is the confirmed checkpoint's.
+  void prefetch_victims(const std::shared_ptr<const ReadView>& view);
   // Moves as many of the map pages as the free space allows, without reading their stripe headers.
   // Returns those that the new trees do not use.
   Task<std::vector<TaggedBlock>> rewrite_pages(std::vector<TaggedBlock> pages);
@@ -74,6 +84,8 @@ class GarbageCollector {
   };
 
   [[nodiscard]] std::vector<SegmentId> list_victims(Purpose purpose) const;
+  // True if only the minimum of segments is free, or if damaged ones cannot be collected.
+  [[nodiscard]] bool is_short_of_space() const;
   [[nodiscard]] bool should_continue(Purpose purpose) const;
   // Returns an estimate of the blocks that the transaction has yet to append.
   [[nodiscard]] uint64_t get_pending_blocks(uint64_t Move::* move_size) const;
@@ -88,10 +100,12 @@ class GarbageCollector {
   BlockMapWriter& writer_;
   const SpacePlan& plan_;
   SegmentExceptions& exceptions_;
+  VictimPrefetcher& prefetcher_;
   const Logger& logger_;
 
   std::deque<Move> moves_;         // Running, in the order of their stripes.
   uint64_t moved_blocks_ = 0;      // For the current purpose.
+  uint64_t data_move_count_ = 0;   // Of Purpose::kFreeSpace.
   uint64_t reclaimed_blocks_ = 0;  // Free, but not writable in this transaction.
   // Victims with a failed move. exceptions_.blocked_ids can be cleared during the transaction.
   absl::btree_set<SegmentId> failed_ids_;

@@ -52,7 +52,10 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
       log_(*array_),
       slicer_(environment_.runtime),
       caches_(caches ? std::move(caches) : std::make_shared<StoreCaches>(environment_.pool)),
-      pages_(log_, slicer_, caches_->pages),
+      layouts_(*array_),
+      threads_(environment_.encoder_threads, layouts_, caches_->pages),
+      pages_(log_, slicer_, caches_->pages, threads_.is_empty() ? nullptr : &threads_),
+      prefetcher_(threads_),
       release_condition_(environment_.runtime),
       confirmed_(std::make_shared<PinnedCheckpoint>()),
       retry_timer_(environment_.runtime.create_timer([this] {
@@ -92,6 +95,8 @@ Task<Status> LogStore::open(std::string root) {
   protected_capacity_bytes_ = checkpoint->protected_capacity_bytes;
   confirmed_ = make_pinned(std::move(*checkpoint), 0);
   is_recounting_ = is_reclaiming() && confirmed_->map.ownership_tree.detach_count > 0;
+  should_merge_data_ =
+      confirmed_->map.partial_blocks.blocks.size() > tree_shape_.max_partial_blocks / 2;
   disk_change_time_ = environment_.runtime.get_time();
   if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
   request_background_work();
@@ -117,13 +122,12 @@ Task<Result<Bytes>> LogStore::read_metadata() {
 }
 
 void LogStore::start_read(StoreRead read) {
-  read_view(*confirmed_->view, read,
-            [checkpoint = confirmed_, transform = std::move(read.transform),
-             on_complete = std::move(read.on_complete)](Status status) mutable {
-              checkpoint.reset();
-              if (status && transform) transform(0);
-              on_complete(std::move(status));
-            });
+  read_view(
+      *confirmed_->view, read,
+      [checkpoint = confirmed_, on_complete = std::move(read.on_complete)](Status status) mutable {
+        checkpoint.reset();
+        on_complete(std::move(status));
+      });
 }
 
 Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange range) {
@@ -163,20 +167,23 @@ Task<std::optional<SharedBlockCount>> LogStore::count_shared_blocks(VolumeId vol
 }
 
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
-  PAIRSTORE_CHECK(!unconfirmed_);
   array_->set_priority(batch.priority);
-  has_family_runs_ = confirmed_->has_family_runs || batch.feature_level >= kThirdFeatureLevel;
-  if (batch.feature_level >= kFourthFeatureLevel && array_->has_parity_reserve()) {
+  has_family_runs_ = get_latest_checkpoint().has_family_runs ||
+                     supports_feature(batch.feature_level, Feature::kFamilyRuns);
+  if (supports_feature(batch.feature_level, Feature::kMetadataRedundancy) &&
+      array_->has_parity_reserve()) {
     protected_capacity_bytes_ = environment_.pool.get_pool().capacity_bytes;
   }
-  has_blob_copies_ = batch.feature_level >= kFourthFeatureLevel &&
+  has_blob_copies_ = supports_feature(batch.feature_level, Feature::kMetadataRedundancy) &&
                      environment_.runtime.get_time() >= blob_copy_retry_time_;
+  if (supports_feature(batch.feature_level, Feature::kUnequalDisks)) array_->allow_unequal_disks();
   while (true) {
     array_->set_extra_metadata_parity(has_blob_copies_);
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {
       checkpoint_failures_.reset();
       max_detached_level_ = 0;
+      should_merge_data_ |= discarded_obstacle_ == LossObstacle::kPartialBlocks;
       discarded_obstacle_ = LossObstacle::kNone;
       segment_exceptions_.clear_discarded_segments();
       has_cancelled_read_ &= !segment_exceptions_.blocked_ids.empty();
@@ -290,12 +297,10 @@ Task<Result<std::string>> LogStore::try_write_checkpoint(const CheckpointBatch& 
   int reclaims_without_gain = 0;
   bool has_run_out_of_space = false;
   while (true) {
-    co_await wait_until_writable();
-    const SpaceDemand demand = get_space_demand(batch);
-    const SpacePlan plan = plan_checkpoint_space(log_, demand);
+    const SpacePlan plan = co_await plan_transaction(batch);
     const bool can_reclaim = reclaims_without_gain < kMaxReclaimsWithoutGain;
     if (can_reclaim && (!plan.has_space_for_batch || has_run_out_of_space)) {
-      const Result<uint64_t> free_blocks = co_await reclaim_space(demand);
+      const Result<uint64_t> free_blocks = co_await reclaim_space(get_space_demand(batch));
       if (!free_blocks && !free_blocks.error().is_retryable()) co_return forward_error(free_blocks);
       if (!free_blocks) continue;
       reclaims_without_gain = *free_blocks > max_free_blocks ? 0 : reclaims_without_gain + 1;
@@ -322,21 +327,22 @@ uint64_t LogStore::get_max_batch_blocks() const {
 }
 
 SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
+  const Checkpoint& latest = get_latest_checkpoint();
   const uint64_t limit_blocks =
       get_allocation_limit(environment_.pool.get_pool().capacity_bytes) / kBlockSize;
-  const uint64_t admissible_blocks =
-      limit_blocks - std::min(limit_blocks, confirmed_->map.used_blocks);
+  const uint64_t admissible_blocks = limit_blocks - std::min(limit_blocks, latest.map.used_blocks);
   size_t write_count = batch.writes.size();
   for (const CheckpointBatch& later : batch.later_batches) write_count += later.writes.size();
   const uint64_t blob_blocks =
       estimate_run_blocks(batch.metadata.size() + get_total_size(batch.metadata_pages)) +
-      count_blocks(confirmed_->family_runs) + confirmed_->manifest.pointers.size() + 1;
+      count_blocks(latest.family_runs) + latest.manifest.pointers.size() + 1;
   return {
       .batch_blocks = write_count,
       .next_batch_blocks =
           std::max(write_count, std::min(get_max_batch_blocks(), admissible_blocks)),
       .blob_blocks = has_blob_copies_ ? (2 * blob_blocks) + kBlobCopyOverheadBlocks : blob_blocks,
-      .has_protected_capacity = protected_capacity_bytes_ != 0};
+      .has_protected_capacity = protected_capacity_bytes_ != 0,
+      .unreleased_segment_count = unreleased_segment_count_};
 }
 
 // A raised capacity takes effect only once the disks keep parity for it with a shelf down.
@@ -347,10 +353,36 @@ uint64_t LogStore::get_max_capacity_bytes() const {
   return protected_capacity_bytes_;
 }
 
-Task<> LogStore::wait_until_writable() {
-  while (release_task_.is_running()) co_await release_condition_.wait();
-  co_await prepare_discarded_segments();
-  co_await array_->begin_checkpoint();
+Task<SpacePlan> LogStore::plan_transaction(const CheckpointBatch& batch) {
+  if (!can_overlap(batch)) co_await wait_for_release();
+  while (true) {
+    co_await prepare_discarded_segments();
+    co_await array_->begin_checkpoint();
+    const SpacePlan plan = plan_checkpoint_space(log_, get_space_demand(batch));
+    if (!unconfirmed_ && !release_task_.is_running()) co_return plan;
+    if (plan.has_space_for_batch) {
+      record_probe("store.checkpoint_overlapped");
+      co_return plan;
+    }
+    co_await wait_for_release();
+  }
+}
+
+bool LogStore::can_overlap(const CheckpointBatch& batch) const {
+  const auto has_damaged_write = [](const CheckpointBatch& changes) {
+    return std::ranges::any_of(changes.writes, [](const BlockWrite& write) {
+      return (write.inherited_sectors | write.lost_sectors) != 0;
+    });
+  };
+  return healthy_fault_count_ == array_->get_fault_count() && array_->get_degraded_bytes() == 0 &&
+         !checkpoint_failures_ && !should_merge_data_ &&
+         get_latest_map().partial_blocks.blocks.empty() &&
+         unreadable_pages_ == UnreadableMapPages() && segment_exceptions_.damaged_ids.empty() &&
+         !has_damaged_write(batch) && std::ranges::none_of(batch.later_batches, has_damaged_write);
+}
+
+Task<> LogStore::wait_for_release() {
+  while (unconfirmed_ || release_task_.is_running()) co_await release_condition_.wait();
 }
 
 Task<Result<std::vector<SharedBytes>>> LogStore::load_metadata_pages() {
@@ -394,6 +426,8 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
   transaction_ = std::move(transaction);
   for (const SegmentId segment_id : segment_exceptions_.damaged_ids) log_.close_segment(segment_id);
   log_.begin_transaction(plan.width);
+  healthy_fault_count_.reset();
+  if (array_->get_degraded_bytes() == 0) healthy_fault_count_ = array_->get_fault_count();
   const UnreadableMapPages known_pages = unreadable_pages_;
   Result<Checkpoint> checkpoint = co_await append_checkpoint(batch, plan);
   if (checkpoint) {
@@ -403,6 +437,7 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
     checkpoint.error().code = ErrorCode::kUnavailable;  // The next attempt detaches the page.
   }
   const Status flushed = co_await array_->flush();
+  layouts_.mark_outdated();
   if (!flushed) {
     checkpoint = forward_error(flushed);
     ErrorCode& code = checkpoint.error().code;
@@ -412,6 +447,11 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
     record_probe("store.checkpoint_written");
     std::string root = encode_root(*checkpoint, log_);
     unconfirmed_ = make_pinned(std::move(*checkpoint), confirmed_->view->checkpoint_number + 1);
+    // The root is now either committed or the end of this store, so no transaction rolls back over
+    // it.
+    pending_release_ = {transaction_.is_reclaim, std::move(transaction_.rewritten_pages),
+                        pages_.finish_transaction(), log_.commit()};
+    unreleased_segment_count_ = pending_release_.removed_segment_ids.size();
     co_await pages_.cache_written_pages();
     co_return root;
   }
@@ -429,15 +469,18 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
   const uint64_t capacity_blocks =
       std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) / kBlockSize;
   BlockMapWriter writer(
-      pages_, confirmed_->map,
+      pages_, get_latest_map(),
       {.shape = tree_shape_,
        .reclaim_budget = kFreedBlocksPerBatchBlock * get_max_batch_blocks(),
        .max_detached_level = max_detached_level_,
        .unreadable_pages = unreadable_pages_,
        .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_),
-       .may_destroy_partial_blocks = discarded_obstacle_ == LossObstacle::kPartialBlocks,
-       .has_several_batches = !batch.later_batches.empty()});
-  GarbageCollector collector(log_, writer, plan, segment_exceptions_, environment_.logger);
+       .may_discard_bases = discarded_obstacle_ == LossObstacle::kPartialBlocks,
+       .has_lost_sector_masks = supports_feature(batch.feature_level, Feature::kLostSectorMasks),
+       .has_several_batches = !batch.later_batches.empty(),
+       .find_checksum = batch.find_checksum});
+  GarbageCollector collector(log_, writer, plan, segment_exceptions_, prefetcher_,
+                             environment_.logger);
   Status status = co_await writer.detach_unreadable_pages();
   if (status && !transaction_.is_reclaim) status = co_await merge_readable_data(writer);
   for (size_t index = 0; status && index <= batch.later_batches.size(); ++index) {
@@ -446,9 +489,12 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
     if (status) status = co_await writer.zero_ranges(changes.zeroed_ranges);
     if (status) status = co_await writer.write_blocks(changes.writes);
   }
+  // The encoder threads now have the batch's blocks, so the rest loses nothing by waiting.
+  co_await wait_for_release();
   if (status) status = co_await writer.run_sweeps(capacity_blocks);
   if (status) status = co_await collector.collect_garbage();
   if (!status) co_return forward_error(status);
+  collector.prefetch_victims(confirmed_->view);
   if (!transaction_.is_reclaim) {
     transaction_.rewritten_pages =
         co_await collector.rewrite_pages(monitor_.list_unprotected_pages(kMaxRewrittenPageCount));
@@ -468,20 +514,20 @@ Task<Status> LogStore::merge_readable_data(BlockMapWriter& writer) {
 
 Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batch,
                                                      const SpacePlan& plan) {
+  const Checkpoint& previous = get_latest_checkpoint();
   const size_t ignored_blocked_count =
       segment_exceptions_.discarded_ids.empty() ? 0 : segment_exceptions_.blocked_ids.size();
   // A reclaim transaction can use the last free segments, so it must not enlarge the metadata.
-  const bool may_add_copies =
-      !transaction_.is_reclaim || !confirmed_->manifest.copy_pointers.empty();
+  const bool may_add_copies = !transaction_.is_reclaim || !previous.manifest.copy_pointers.empty();
   // The store cannot open without its runs, and does not read them while it is open. So any fault
   // causes all of them to be written again, with the best redundancy that is available then.
   const RunOptions options{.serial = 1 + array_->get_fault_count() + lost_range_count_,
                            .is_single_run = !has_family_runs_,
                            .has_copies = has_blob_copies_ && may_add_copies};
   RunWriter metadata_writer(
-      log_, slicer_, transaction_.keeps_metadata ? RunList() : confirmed_->metadata_runs, options);
-  RunWriter family_writer(log_, slicer_, confirmed_->family_runs, options);
-  free_blob(log_, confirmed_->manifest);
+      log_, slicer_, transaction_.keeps_metadata ? RunList() : previous.metadata_runs, options);
+  RunWriter family_writer(log_, slicer_, previous.family_runs, options);
+  free_blob(log_, previous.manifest);
   Result<BlockMapState> map = co_await update_block_map(batch, plan);
   if (!map) co_return forward_error(map);
 
@@ -496,7 +542,7 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
   log_.remove_empty_segments();  // Those whose last blocks were runs.
   Result<RunList> metadata_runs = co_await metadata_writer.append_runs();
   if (!metadata_runs) co_return forward_error(metadata_runs);
-  if (transaction_.keeps_metadata) metadata_runs = confirmed_->metadata_runs;
+  if (transaction_.keeps_metadata) metadata_runs = previous.metadata_runs;
   Result<RunList> family_runs = co_await family_writer.append_runs();
   if (!family_runs) co_return forward_error(family_runs);
   log_.finish_stripes();
@@ -554,11 +600,12 @@ void LogStore::commit_transaction() {
       confirmed_->map.ownership_tree.detached != unconfirmed_->map.ownership_tree.detached;
   confirmed_ = std::exchange(unconfirmed_, nullptr);
   // The pool learns the used bytes of a reclaim transaction only with the next checkpoint.
-  if (!transaction_.is_reclaim) is_recounting_ &= is_reclaiming();
+  if (!pending_release_.is_reclaim) is_recounting_ &= is_reclaiming();
   reader_.switch_view(*confirmed_->view);
-  monitor_.handle_confirmation(std::exchange(transaction_, {}).rewritten_pages);
+  monitor_.handle_confirmation(pending_release_.rewritten_pages);
   array_->confirm_checkpoint();
-  release_task_ = release_checkpoint(previous, log_.commit());
+  prefetcher_.handle_commit(log_);
+  release_task_ = release_checkpoint(previous, std::exchange(pending_release_, {}));
 }
 
 std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpoint,
@@ -574,13 +621,14 @@ std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpo
 }
 
 Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
-                                    std::vector<SegmentId> removed_segment_ids) {
+                                    PendingRelease release) {
   while (!previous.expired()) {
     record_probe("store.release_waited_for_read");
     co_await release_condition_.wait();
   }
-  co_await pages_.finish_transaction();
-  for (const SegmentId segment_id : removed_segment_ids) {
+  co_await pages_.evict_pages(std::move(release.freed_page_addresses));
+  unreleased_segment_count_ = 0;
+  for (const SegmentId segment_id : release.removed_segment_ids) {
     array_->delete_segment(segment_id);
     segment_exceptions_.remove_segment(segment_id);
   }
@@ -626,6 +674,7 @@ Task<> LogStore::release_caches() {
 void LogStore::handle_disk_state_change() {
   if (disk_change_time_) disk_change_time_ = environment_.runtime.get_time();
   has_disk_state_change_ = true;
+  layouts_.mark_outdated();
   array_->handle_disk_state_change();
 }
 

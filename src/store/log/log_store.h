@@ -42,12 +42,13 @@ class LogStore final : public Store {
   [[nodiscard]] std::shared_ptr<const PinnedCheckpoint> pin_latest_checkpoint() const {
     return unconfirmed_ ? unconfirmed_ : confirmed_;
   }
-  [[nodiscard]] const BlockMapState& get_latest_map() const { return pin_latest_checkpoint()->map; }
+  [[nodiscard]] const BlockMapState& get_latest_map() const { return get_latest_checkpoint().map; }
   // See BlockReader::read_sectors().
   void read_view(const ReadView& view, const StoreRead& read, Callback<Status> on_complete) {
     reader_.read_sectors(view, read, std::move(on_complete));
   }
   [[nodiscard]] const SegmentArray& get_array() const { return *array_; }
+  std::shared_ptr<const stripes::ArrayLayout> refresh_layout() { return layouts_.refresh_layout(); }
   // See verify_checkpoint().
   Task<std::vector<std::string>> verify_contents();
   DiskManager& get_disk_manager() override { return *array_; }
@@ -72,7 +73,6 @@ class LogStore final : public Store {
     LossObstacle loss_obstacle = LossObstacle::kNone;  // Of the last try_write_checkpoint().
   };
 
-  // A transaction that is written, or is being written, and is not confirmed yet.
   struct Transaction {
     bool is_reclaim = false;      // It only collects garbage.
     bool keeps_metadata = false;  // The confirmed metadata is unreadable, and stays where it is.
@@ -80,7 +80,18 @@ class LogStore final : public Store {
     std::vector<TaggedBlock> rewritten_pages;  // Of LossMonitor::list_unprotected_pages().
   };
 
+  // What a written transaction leaves to its confirmation.
+  struct PendingRelease {
+    bool is_reclaim = false;
+    std::vector<TaggedBlock> rewritten_pages;
+    std::vector<BlockAddress> freed_page_addresses;
+    std::vector<SegmentId> removed_segment_ids;
+  };
+
   StoreEnvironment& connect_environment();
+  [[nodiscard]] const Checkpoint& get_latest_checkpoint() const {
+    return unconfirmed_ ? *unconfirmed_ : *confirmed_;
+  }
   // A read pins its checkpoint, so one that waits would stop checkpoints that could succeed.
   [[nodiscard]] bool should_cancel_waiting_reads() const;
   // Saves later users of the families, such as the pool's loop, from decoding many at once.
@@ -90,8 +101,13 @@ class LogStore final : public Store {
   [[nodiscard]] uint64_t get_max_capacity_bytes() const;
   // Retries failed disk writes and reclaims space. Fails if space or an interior page is missing.
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
-  // Waits for the release of the previous checkpoint, and for enough disks.
-  Task<> wait_until_writable();
+  // Waits for enough disks, and for the release of the previous checkpoint unless they can overlap.
+  Task<SpacePlan> plan_transaction(const CheckpointBatch& batch);
+  // True if the batch's own blocks can be appended before the previous checkpoint is released. That
+  // must not affect any state that concerns damage or a rebuild.
+  [[nodiscard]] bool can_overlap(const CheckpointBatch& batch) const;
+  // Waits until the previous checkpoint is confirmed, and the space that it has freed is usable.
+  Task<> wait_for_release();
   [[nodiscard]] LossObstacle find_loss_obstacle(const Error& error) const;
   // Returns the damaged data segments that are not discarded yet, the emptiest first.
   [[nodiscard]] std::vector<SegmentId> list_discardable_segments() const;
@@ -113,8 +129,7 @@ class LogStore final : public Store {
   void commit_transaction();
   std::shared_ptr<const PinnedCheckpoint> make_pinned(Checkpoint checkpoint,
                                                       uint64_t checkpoint_number);
-  Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous,
-                            std::vector<SegmentId> removed_segment_ids);
+  Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous, PendingRelease release);
   void request_background_work();
   void handle_lost_rows(BlockAddress begin, BlockAddress end);
   // Makes the next checkpoint try again what earlier ones could not read.
@@ -126,7 +141,10 @@ class LogStore final : public Store {
   SegmentLog log_;
   TimeSlicer slicer_;
   std::shared_ptr<StoreCaches> caches_;
+  stripes::LayoutPublisher layouts_;
+  MapThreads threads_;
   PageStore pages_;
+  VictimPrefetcher prefetcher_;
   Condition release_condition_;  // Notified when a Checkpoint is destroyed or release_task_ ends.
   // Each read holds a reference, which keeps the checkpoint's segments from being reused.
   std::shared_ptr<const PinnedCheckpoint> confirmed_;
@@ -135,6 +153,10 @@ class LogStore final : public Store {
   std::optional<TimePoint> disk_change_time_;  // Or that of open(). Nullopt before it has ended.
   bool is_recounting_ = false;  // The sweeps that follow a reattachment of ownership pages run.
   Transaction transaction_;
+  PendingRelease pending_release_;  // Of unconfirmed_.
+  size_t unreleased_segment_count_ = 0;
+  // The array's fault count at the start of the last transaction, if nothing was degraded then.
+  std::optional<uint64_t> healthy_fault_count_;
   SegmentExceptions segment_exceptions_;
   UnreadableMapPages unreadable_pages_;
   uint32_t max_detached_level_ = 0;

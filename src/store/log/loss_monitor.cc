@@ -407,7 +407,8 @@ Task<> LossMonitor::scan_tree(bool is_ownership_tree, const IntervalSet& address
       }
     }
     for (const TreeEntry& entry : is_ownership_tree ? EntrySpan() : EntrySpan(scanned.entries)) {
-      if (entry.get_pointer() != kDestroyedBlock && !addresses.contains(entry.value)) continue;
+      const bool is_destroyed = entry.get_pointer() == kDestroyedBlock || has_lost_sectors(entry);
+      if (!is_destroyed && !addresses.contains(entry.value)) continue;
       add_suspect_mask(get_key_chunk(entry.key).get_key(), get_block_bit(entry.key.index));
     }
     co_await pacer.charge_bytes(scanned.entries.size() * sizeof(TreeEntry));

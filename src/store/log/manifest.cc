@@ -12,36 +12,37 @@ namespace {
 constexpr uint32_t kFormatVersion = 3;
 constexpr uint32_t kInlineFamilyFormatVersion = 2;
 
+// Followed by the segment's descriptor.
 struct SegmentRecord {
   SegmentId segment_id;
   uint32_t stream;
   uint32_t live_blocks;
   uint32_t end_offset;
   uint32_t collected_offset;
-  SegmentDescriptor descriptor;
 };
 static_assert(FixedLayout<SegmentRecord>);
 
 void append_segment_record(const SegmentArray& array, SegmentId segment_id,
                            const SegmentUsage& usage, std::string& records) {
-  const SegmentRecord record{
-      segment_id,       std::to_underlying(usage.stream), usage.live_blocks,
-      usage.end_offset, usage.collected_offset,           array.describe_segment(segment_id)};
+  const SegmentRecord record{segment_id, std::to_underlying(usage.stream), usage.live_blocks,
+                             usage.end_offset, usage.collected_offset};
   records.append(view_as_text(view_struct_bytes(record)));
+  records.append(view_as_text(view_stored_descriptor(array.describe_segment(segment_id))));
 }
 
 // Skips the records of segments that are already in `segments`.
 Status restore_segments(SegmentArray& array, std::string_view records, SegmentTable& segments) {
   for (ByteSpan input = view_as_bytes(records); !input.empty();) {
     const auto record = consume_struct<SegmentRecord>(input);
-    if (!record || record->stream >= kStreamCount) {
+    const auto descriptor = consume_stored_descriptor(input);
+    if (!record || !descriptor || record->stream >= kStreamCount) {
       return make_error(ErrorCode::kCorruption, "the segment table of {} bytes is malformed",
                         records.size());
     }
     const SegmentUsage usage{static_cast<LogStream>(record->stream), record->live_blocks,
                              record->end_offset, record->collected_offset};
     if (!segments.emplace(record->segment_id, usage).second) continue;
-    if (Status status = array.restore_segment(record->segment_id, record->descriptor); !status) {
+    if (Status status = array.restore_segment(record->segment_id, *descriptor); !status) {
       return status;
     }
   }

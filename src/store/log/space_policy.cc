@@ -125,7 +125,8 @@ void choose_allocation_disks(const SegmentLog& log, const SpaceDemand& demand) {
 SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand) {
   choose_allocation_disks(log, demand);
   const SegmentArray& array = log.get_array();
-  const Occupancy occupancy = measure_occupancy(log);
+  Occupancy occupancy = measure_occupancy(log);
+  occupancy.segment_count += demand.unreleased_segment_count;
   const uint64_t wide_blocks = array.get_new_segment_capacity(SegmentWidth::kAllDisks);
   for (const auto& [width, max_occupancy] : kMaxOccupancyByWidth) {
     const uint64_t narrow_blocks = array.get_new_segment_capacity(width);

@@ -10,6 +10,8 @@ struct SpaceDemand {
   uint64_t blob_blocks = 0;        // The manifest and the opaque metadata.
   // The pool admits only as much data as keeps parity, even if its capacity is higher.
   bool has_protected_capacity = false;
+  // The previous checkpoint has emptied them. They are free before garbage collection starts.
+  uint64_t unreleased_segment_count = 0;
 };
 
 // How one transaction uses and reclaims space. Block counts exclude parity.

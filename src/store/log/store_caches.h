@@ -1,10 +1,9 @@
 #pragma once
 
+#include "store/log/data_cache.h"
 #include "store/tree/page_store.h"
 
 namespace pairstore {
-
-using DataCache = BlockCache<std::array<std::byte, kBlockSize>>;
 
 // The caches of one epoch. The worker and the readers share them.
 struct StoreCaches {

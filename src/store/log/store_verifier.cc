@@ -179,7 +179,8 @@ class StoreVerifier {
   Task<> verify_data(EntrySpan entries) {
     std::vector<BlockPointer> pointers;
     for (const TreeEntry& entry : entries) {
-      if (segments_.contains(get_segment_id(entry.value))) pointers.push_back(entry.get_pointer());
+      if (has_lost_sectors(entry) || !segments_.contains(get_segment_id(entry.value))) continue;
+      pointers.push_back(entry.get_pointer());
     }
     if (pointers.size() == entries.size()) {
       const Result<Bytes> contents = co_await read_block_list(array_, std::move(pointers));
@@ -206,7 +207,7 @@ class StoreVerifier {
   }
 
   void add_reference(const TreeEntry& entry) {
-    references_[get_segment_id(entry.value)].add_entry(entry);
+    references_[get_segment_id(decode_location(entry).pointer.address)].add_entry(entry);
   }
 
   // Includes the location entries that newer ones hide, whose blocks are not freed yet.
@@ -253,7 +254,7 @@ class StoreVerifier {
       if (!summary) co_return forward_error(summary);
       for (const TaggedBlock& block : summary->blocks) {
         if (is_marked_dead(*dead_masks, block.pointer.address)) continue;
-        unmarked.add_entry(make_pointer_entry(get_tag_key(block.tag), block.pointer));
+        unmarked.add_entry(make_location_entry(block));
       }
       offset = summary->next_offset;
     }

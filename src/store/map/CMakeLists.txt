@@ -1,1 +1,1 @@
-pairstore_add_library(store_map pairstore_store_tree)
+pairstore_add_library(store_map pairstore_store_tree Boost::headers)

@@ -49,6 +49,13 @@ bool can_find_in_parent_layer(const BlockMapState& state, FamilyId family_id, Vo
   return layer.entry_count == 0 && layer.zeroed_ranges.empty() && layer.parent_id != kNoLayer;
 }
 
+ChunkView compute_view(const VolumeFamily& family, ChunkId chunk, VolumeId volume_id,
+                       EntrySpan entries, uint32_t min_birth, uint32_t birth_limit) {
+  ChunkOwnership ownership(family, entries, min_birth);
+  ownership.add_deferred_holes(chunk.chunk_index);
+  return ownership.get_view(family.get_volume_layer_id(volume_id), birth_limit);
+}
+
 // The view omits the layers that were born at birth_limit or later.
 Task<ChunkView> load_view(PageStore& pages, const BlockMapState& state, ChunkId chunk,
                           VolumeId volume_id, uint32_t birth_limit, ChunkViewCache* cache) {
@@ -68,9 +75,8 @@ Task<ChunkView> load_view(PageStore& pages, const BlockMapState& state, ChunkId 
   } else {
     scanned = co_await owners.scan_readable(chunk.get_key_range());
   }
-  ChunkOwnership ownership(family, scanned.entries, find_min_birth(scanned.gaps, chunk));
-  ownership.add_deferred_holes(chunk.chunk_index);
-  ChunkView view = ownership.get_view(layer_id, birth_limit);
+  ChunkView view = compute_view(family, chunk, volume_id, scanned.entries,
+                                find_min_birth(scanned.gaps, chunk), birth_limit);
   if (cache != nullptr && (inherited || scanned.entries.size() >= ChunkViewCache::kMinEntryCount) &&
       view.unknown_mask == 0 && cache->get_checkpoint_number() == checkpoint_number) {
     cache->insert_view(volume_id, chunk.chunk_index, view);
@@ -78,24 +84,68 @@ Task<ChunkView> load_view(PageStore& pages, const BlockMapState& state, ChunkId 
   co_return view;
 }
 
-// Stores the pointer of each of the blocks at its index minus first_block, if it is readable.
-Task<> load_pointers(const BufferedTree& locations, const PartialBlockTable& partial_blocks,
-                     ChunkId chunk, OwnedBlocks blocks, uint64_t first_block,
-                     std::span<BlockPointer> pointers) {
-  const KeyRange keys{chunk.get_location_key(blocks.slot, std::countr_zero(blocks.mask)),
-                      chunk.get_location_key(blocks.slot, std::bit_width(blocks.mask))};
-  const BufferedTree::PartialScan scanned = co_await locations.scan_readable(keys);
-  for (const TreeEntry& entry : scanned.entries) {
+KeyRange get_location_keys(ChunkId chunk, OwnedBlocks blocks) {
+  return {chunk.get_location_key(blocks.slot, std::countr_zero(blocks.mask)),
+          chunk.get_location_key(blocks.slot, std::bit_width(blocks.mask))};
+}
+
+// Stores the pointer of each of the blocks at its index minus first_block. entries are the readable
+// ones of get_location_keys().
+void store_pointers(EntrySpan entries, const PartialBlockTable& partial_blocks, ChunkId chunk,
+                    OwnedBlocks blocks, uint64_t first_block, std::span<BlockPointer> pointers) {
+  for_each_bit(blocks.mask, [&](uint32_t bit_index) {
+    pointers[(chunk.chunk_index * kBlocksPerChunk) + bit_index - first_block] = kUnmappedBlock;
+  });
+  for (const TreeEntry& entry : entries) {
     const uint64_t block_index = get_location_block_index(entry.key);
     if ((blocks.mask & get_block_bit(block_index)) == 0) continue;
-    pointers[block_index - first_block] = entry.get_pointer();
+    pointers[block_index - first_block] =
+        has_lost_sectors(entry) ? kPartialBlock : entry.get_pointer();
   }
-  if (!partial_blocks.has_blocks_in(keys)) co_return;
+  if (!partial_blocks.has_blocks_in(get_location_keys(chunk, blocks))) return;
   for_each_bit(blocks.mask, [&](uint32_t bit_index) {
     const TreeKey key = chunk.get_location_key(blocks.slot, bit_index);
     if (partial_blocks.find_block(key) == nullptr) return;
     pointers[get_location_block_index(key) - first_block] = kPartialBlock;
   });
+}
+
+Task<> load_pointers(const BufferedTree& locations, const PartialBlockTable& partial_blocks,
+                     ChunkId chunk, OwnedBlocks blocks, uint64_t first_block,
+                     std::span<BlockPointer> pointers) {
+  const KeyRange keys = get_location_keys(chunk, blocks);
+  const BufferedTree::PartialScan scanned = co_await locations.scan_readable(keys);
+  store_pointers(scanned.entries, partial_blocks, chunk, blocks, first_block, pointers);
+}
+
+bool try_find_chunk_pointers(PageStore& pages, const BlockMapState& state, ChunkId chunk,
+                             BlockRange range, ChunkViewCache* cache, EntryVector& entries,
+                             std::span<BlockPointer> pointers) {
+  const ChunkView* view =
+      cache != nullptr ? cache->find_view(range.volume_id, chunk.chunk_index) : nullptr;
+  ChunkView computed_view;
+  if (view == nullptr) {
+    const VolumeFamily& family = *state.families.at(chunk.family_id);
+    const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
+    if (family.get_layers().size() > kEntriesPerSeek ||
+        !owners.try_scan_cached(chunk.get_key_range(), entries)) {
+      return false;
+    }
+    computed_view = compute_view(family, chunk, range.volume_id, entries, 0, UINT32_MAX);
+    view = &computed_view;
+    if (cache != nullptr && entries.size() >= ChunkViewCache::kMinEntryCount) {
+      cache->insert_view(range.volume_id, chunk.chunk_index, computed_view);
+    }
+  }
+  const BlockMask range_mask = get_interval_mask(get_block_interval(range), chunk.chunk_index);
+  const BufferedTree locations(pages, kLocationTree, state.location_tree);
+  for (OwnedBlocks blocks : view->data) {
+    blocks.mask &= range_mask;
+    if (blocks.mask == 0) continue;
+    if (!locations.try_scan_cached(get_location_keys(chunk, blocks), entries)) return false;
+    store_pointers(entries, state.partial_blocks, chunk, blocks, range.first_block, pointers);
+  }
+  return true;
 }
 
 Task<> load_chunk_pointers(PageStore& pages, const BlockMapState& state, ChunkId chunk,
@@ -115,16 +165,14 @@ Task<> load_chunk_pointers(PageStore& pages, const BlockMapState& state, ChunkId
     view = &*loaded_view;
   }
   const BufferedTree locations(pages, kLocationTree, state.location_tree);
-  const auto mark_unmapped = [&](uint32_t bit_index) {
+  for_each_bit(view->unknown_mask & range_mask, [&](uint32_t bit_index) {
     pointers[(chunk.chunk_index * kBlocksPerChunk) + bit_index - range.first_block] =
         kUnmappedBlock;
-  };
-  for_each_bit(view->unknown_mask & range_mask, mark_unmapped);
+  });
   absl::InlinedVector<Task<>, 2> tasks;
   for (OwnedBlocks blocks : view->data) {
     blocks.mask &= range_mask;
     if (blocks.mask == 0) continue;
-    for_each_bit(blocks.mask, mark_unmapped);
     tasks.push_back(
         load_pointers(locations, state.partial_blocks, chunk, blocks, range.first_block, pointers));
   }
@@ -147,10 +195,23 @@ Task<std::vector<BlockPointer>> find_block_pointers(PageStore& pages, const Bloc
   co_return pointers;
 }
 
-Task<BlockPointer> find_location(const BufferedTree& locations, TreeKey key) {
+bool try_find_block_pointers(PageStore& pages, const BlockMapState& state, BlockRange range,
+                             ChunkViewCache* cache, EntryVector& entries,
+                             std::span<BlockPointer> pointers) {
+  const auto found = state.family_ids.find_family_id(range.volume_id);
+  if (!found) return true;
+  for (ChunkId chunk{*found, range.first_block / kBlocksPerChunk};
+       chunk.chunk_index * kBlocksPerChunk < get_block_interval(range).end; ++chunk.chunk_index) {
+    if (!try_find_chunk_pointers(pages, state, chunk, range, cache, entries, pointers))
+      return false;
+  }
+  return true;
+}
+
+Task<Location> find_location(const BufferedTree& locations, TreeKey key) {
   const Result<std::optional<TreeEntry>> result = co_await locations.find_entry(key);
   const std::optional<TreeEntry> entry = result.value_or(std::nullopt);
-  co_return entry && !entry->is_tombstone() ? entry->get_pointer() : kUnmappedBlock;
+  co_return entry && !entry->is_tombstone() ? decode_location(*entry) : Location{kUnmappedBlock};
 }
 
 Task<std::vector<BlockPart>> find_block_parts(PageStore& pages, const BlockMapState& state,
@@ -180,8 +241,9 @@ Task<std::vector<BlockPart>> find_block_parts(PageStore& pages, const BlockMapSt
     add_part(kDestroyedBlock, sectors & block.lost_sectors);
     const unsigned own_sectors = sectors & ~(block.lost_sectors | block.inherited_sectors);
     if (own_sectors == 0) continue;
-    const BlockPointer pointer = co_await find_location(locations, key);
-    add_part(pointer, own_sectors);
+    const Location location = co_await find_location(locations, key);
+    add_part(kDestroyedBlock, own_sectors & location.lost_sectors);
+    add_part(location.pointer, own_sectors & ~location.lost_sectors);
   }
   co_return parts;
 }

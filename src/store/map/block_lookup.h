@@ -11,6 +11,12 @@ namespace pairstore {
 Task<std::vector<BlockPointer>> find_block_pointers(PageStore& pages, const BlockMapState& state,
                                                     BlockRange range, ChunkViewCache* cache);
 
+// Does the same without a coroutine, into pointers, which are zero. Returns false if that needs a
+// page that is not cached, or the family has many layers. Reuses the memory of entries.
+bool try_find_block_pointers(PageStore& pages, const BlockMapState& state, BlockRange range,
+                             ChunkViewCache* cache, EntryVector& entries,
+                             std::span<BlockPointer> pointers);
+
 // The sectors of a block that come from one place. The pointer is never kPartialBlock.
 struct BlockPart {
   BlockPointer pointer;
@@ -29,6 +35,6 @@ inline void copy_sectors(SectorMask sectors, const std::byte* source, std::byte*
 }
 
 // Returns the location of one version: a data block, kDestroyedBlock or kUnmappedBlock.
-Task<BlockPointer> find_location(const BufferedTree& locations, TreeKey key);
+Task<Location> find_location(const BufferedTree& locations, TreeKey key);
 
 }  // namespace pairstore

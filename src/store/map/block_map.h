@@ -3,6 +3,7 @@
 #include "store/interval_set.h"
 #include "store/map/family_handle.h"
 #include "store/map/family_index.h"
+#include "store/map/location_entry.h"
 #include "store/map/partial_blocks.h"
 #include "store/tree/buffered_tree.h"
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxReattachedPageCount = 64;
 constexpr size_t kMaxMergedBlockCount = 64;
 constexpr size_t kEntriesPerRepairScan = 256;
 constexpr Duration kRepairEntryCost(100);
+constexpr Duration kTableScanCost(5);
 
 }  // namespace
 
@@ -37,8 +38,11 @@ Task<Status> BlockMapWriter::detach_unreadable_pages() {
 Task<Result<bool>> BlockMapWriter::merge_readable_data() {
   const bool has_reattached = co_await reattach_pages();
   std::vector<TreeKey> keys;
+  co_await slicer_.reserve_time(kTableScanCost * state_.partial_blocks.blocks.size());
   for (const auto& [key, block] : state_.partial_blocks.blocks) {
-    if (block.inherited_sectors != 0 && block.base_slot != kUnresolvedSlot) keys.push_back(key);
+    const bool can_merge = block.inherited_sectors != 0 ? block.base_slot != kUnresolvedSlot
+                                                        : should_move_lost_sector_masks();
+    if (can_merge) keys.push_back(key);
   }
   size_t merged_count = 0;
   for (std::span<const TreeKey> rest = keys; !rest.empty() && merged_count == 0;) {
@@ -88,14 +92,15 @@ Task<bool> BlockMapWriter::reattach_pages() {
   co_return !owner_ranges.empty() || !location_ranges.empty() || !dead_block_ranges.empty();
 }
 
-Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock block) {
-  std::vector<BlockPointer> pointers;
-  const BlockPointer own_pointer = co_await find_location(locations_, key);
-  pointers.push_back(own_pointer);
+Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock block,
+                                                   SectorMask& lost_sectors) {
+  const Location own_location = co_await find_location(locations_, key);
+  std::vector<BlockPointer> pointers{own_location.pointer};
   if (block.has_stored_base()) {
-    const BlockPointer base_pointer =
+    const Location base =
         co_await find_location(locations_, replace_location_slot(key, block.base_slot));
-    pointers.push_back(base_pointer);
+    pointers.push_back(base.pointer);
+    lost_sectors |= block.inherited_sectors & base.lost_sectors;
   }
   // A block that this transaction has appended is not readable yet.
   const auto is_readable = [this](BlockPointer pointer) {
@@ -114,7 +119,8 @@ Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock blo
 
 Task<Result<size_t>> BlockMapWriter::merge_partial_blocks(std::span<const TreeKey> keys) {
   PartialBlockTable& table = state_.partial_blocks;
-  std::vector<PartialBlock> merged_blocks;
+  const bool should_move_masks = should_move_lost_sector_masks();
+  std::deque<PartialBlock> merged_blocks;
   std::vector<Task<Result<Bytes>>> reads;
   for (const TreeKey key : keys) {
     const PartialBlock block = table.blocks.at(key);
@@ -125,7 +131,7 @@ Task<Result<size_t>> BlockMapWriter::merge_partial_blocks(std::span<const TreeKe
     merged.lost_sectors = block.lost_sectors | (block.inherited_sectors & merged.lost_sectors);
     merged.inherited_sectors &= block.inherited_sectors;
     if (merged.inherited_sectors == 0) merged.base_slot = kHoleSlot;
-    reads.push_back(read_with_base(key, block));
+    reads.push_back(read_with_base(key, block, merged.lost_sectors));
   }
   std::deque<Bytes> contents;
   std::vector<BlockAppend> appends;
@@ -133,40 +139,73 @@ Task<Result<size_t>> BlockMapWriter::merge_partial_blocks(std::span<const TreeKe
     Result<Bytes> data = co_await reads[index];
     if (!data) continue;
     record_probe("store.partial_block_merged");
-    appends.push_back({contents.emplace_back(std::move(*data)).data(),
-                       make_block_tag(BlockKind::kData, keys[index])});
     const PartialBlock& merged = merged_blocks[index];
+    const bool leaves_table =
+        merged.inherited_sectors == 0 && (merged.lost_sectors == 0 || should_move_masks);
+    appends.push_back({contents.emplace_back(std::move(*data)).data(),
+                       make_data_tag(keys[index], leaves_table ? merged.lost_sectors : 0)});
     table.blocks[keys[index]] = merged;
-    if ((merged.inherited_sectors | merged.lost_sectors) == 0) table.blocks.erase(keys[index]);
+    if (!leaves_table) continue;
+    table.blocks.erase(keys[index]);
+    if (merged.lost_sectors != 0) options_.on_unreadable_block(keys[index]);
   }
   const Status status = co_await append_data(LogStream::kHostData, appends);
   if (!status) co_return forward_error(status);
   co_return appends.size();
 }
 
-Task<> BlockMapWriter::destroy_partial_blocks() {
+// A mask in the table costs no write, so a small table keeps its masks.
+bool BlockMapWriter::should_move_lost_sector_masks() const {
+  return options_.has_lost_sector_masks &&
+         state_.partial_blocks.blocks.size() > options_.shape.max_partial_blocks / 2;
+}
+
+Task<Status> BlockMapWriter::limit_partial_blocks() {
+  const auto& blocks = state_.partial_blocks.blocks;
+  const size_t limit = options_.shape.max_partial_blocks;
+  if (blocks.size() <= limit) co_return Status();
+  // As many blocks again may have no base. merge_readable_data() removes those from the table.
+  const size_t base_count = std::ranges::count_if(
+      blocks, [](const auto& entry) { return entry.second.inherited_sectors != 0; });
+  if (base_count <= limit && blocks.size() <= 2 * limit) co_return Status();
+  if (!options_.may_discard_bases) {
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "{} unreadable blocks are partly overwritten, above the limit of {}",
+                         blocks.size(), limit);
+  }
+  co_await discard_lost_bases();
+  co_return Status();
+}
+
+Task<bool> BlockMapWriter::is_base_lost(TreeKey key, PartialBlock block) {
+  if (!block.has_stored_base()) co_return block.base_slot == kUnresolvedSlot;
+  const TreeKey base_key = replace_location_slot(key, block.base_slot);
+  // A base that is partial too has written sectors. Its own base is discarded instead.
+  if (state_.partial_blocks.find_block(base_key) != nullptr) co_return false;
+  const Location base = co_await find_location(locations_, base_key);
+  if (!is_stored_block(base.pointer)) co_return true;
+  if (!log_.is_committed(base.pointer.address)) co_return false;  // This transaction has moved it.
+  std::vector<BlockPointer> pointers{base.pointer};
+  const Result<Bytes> contents = co_await read_block_list(log_.get_array(), std::move(pointers));
+  co_return !contents;
+}
+
+Task<> BlockMapWriter::discard_lost_bases() {
   auto& blocks = state_.partial_blocks.blocks;
   for (auto entry = blocks.begin(); entry != blocks.end();) {
-    std::vector<std::pair<TreeKey, Task<Result<Bytes>>>> reads;
-    for (; entry != blocks.end() && reads.size() < kMaxMergedBlockCount; ++entry) {
-      reads.emplace_back(entry->first, read_with_base(entry->first, entry->second));
+    std::vector<std::pair<PartialBlock*, Task<bool>>> checks;
+    for (; entry != blocks.end() && checks.size() < kMaxMergedBlockCount; ++entry) {
+      checks.emplace_back(&entry->second, is_base_lost(entry->first, entry->second));
     }
-    co_await slicer_.reserve_time(kRepairEntryCost * reads.size());
-    std::vector<TreeKey> lost_keys;
-    for (auto& read : reads) {
-      const Result<Bytes> contents = co_await read.second;
-      const PartialBlock& block = blocks.at(read.first);
-      if (!contents || block.lost_sectors != 0 || block.base_slot == kUnresolvedSlot) {
-        lost_keys.push_back(read.first);
-      }
+    co_await slicer_.reserve_time(kRepairEntryCost * checks.size());
+    for (auto& check : checks) {
+      const bool is_lost = co_await check.second;
+      if (!is_lost) continue;
+      record_probe("store.partial_block_base_discarded");
+      PartialBlock& block = *check.first;
+      block = {.lost_sectors =
+                   static_cast<SectorMask>(block.lost_sectors | block.inherited_sectors)};
     }
-    for (const TreeKey key : lost_keys) {
-      record_probe("store.partial_block_destroyed");
-      blocks.erase(key);
-      locations_.put(make_pointer_entry(key, kDestroyedBlock));
-      options_.on_unreadable_block(key);
-    }
-    entry = blocks.upper_bound(reads.back().first);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "store/map/block_map_writer.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <ranges>
 
 #include "base/test_hooks.h"
@@ -66,23 +67,28 @@ BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, Options op
       owners_(pages, kOwnershipTree, state_.ownership_tree),
       locations_(pages, kLocationTree, state_.location_tree),
       dead_blocks_(pages, kDeadBlockTree, state_.dead_block_tree),
-      reclaim_budget_(static_cast<int64_t>(options_.reclaim_budget)) {
+      reclaim_budget_(static_cast<int64_t>(options_.reclaim_budget)),
+      has_threads_(pages.get_threads() != nullptr) {
   owners_.track_unreadable_pages(options_.unreadable_pages.ownership_pages);
   locations_.track_unreadable_pages(options_.unreadable_pages.location_pages);
   dead_blocks_.track_unreadable_pages(options_.unreadable_pages.dead_block_pages);
   locations_.set_replacement_handler([this](const TreeEntry& replaced) {
-    const BlockAddress address = replaced.get_pointer().address;
+    const BlockAddress address = decode_location(replaced).pointer.address;
     replaced_addresses_ ? replaced_addresses_->push_back(address) : free_data_blocks({&address, 1});
   });
 }
 
 void BlockMapWriter::free_data_blocks(std::span<const BlockAddress> addresses) {
-  for (const std::span<const BlockAddress> run : split_into_runs(addresses, get_dead_block_key)) {
+  for (const std::span<const BlockAddress> in_segment :
+       split_into_runs(addresses, get_segment_id)) {
+    if (!log_.free_blocks(get_segment_id(in_segment.front()), in_segment.size())) continue;
     BlockMask mask = 0;
-    for (const BlockAddress address : run) {
-      if (log_.free_block(address)) mask |= get_block_bit(address);
+    for (auto address = in_segment.begin(); address != in_segment.end(); ++address) {
+      mask |= get_block_bit(*address);
+      const TreeKey key = get_dead_block_key(*address);
+      if (address + 1 != in_segment.end() && get_dead_block_key(address[1]) == key) continue;
+      dead_blocks_.put({.key = key, .value = std::exchange(mask, 0)});
     }
-    if (mask != 0) dead_blocks_.put({.key = get_dead_block_key(run.front()), .value = mask});
   }
 }
 
@@ -299,7 +305,11 @@ Task<Status> BlockMapWriter::visit_chunks(std::span<const ChunkId> chunks, Chunk
 }
 
 Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
-  std::ranges::sort(writes, {}, [](const BlockWrite& write) { return write.get_key(); });
+  boost::sort::pdqsort_branchless(writes.begin(), writes.end(),
+                                  [](const BlockWrite& left, const BlockWrite& right) {
+                                    return absl::MakeUint128(left.volume_id, left.block_index) <
+                                           absl::MakeUint128(right.volume_id, right.block_index);
+                                  });
   const auto runs = split_into_runs(std::span(std::as_const(writes)), get_volume_chunk);
   std::vector<ChunkChange> changes;
   changes.reserve(runs.size());
@@ -319,15 +329,7 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
     if (!status) co_return status;
     rest = rest.subspan(chunk_count);
   }
-  const size_t partial_count = state_.partial_blocks.blocks.size();
-  if (partial_count <= options_.shape.max_partial_blocks) co_return Status();
-  if (!options_.may_destroy_partial_blocks) {
-    co_return make_error(ErrorCode::kLimitExceeded,
-                         "{} unreadable blocks are partly overwritten, above the limit of {}",
-                         partial_count, options_.shape.max_partial_blocks);
-  }
-  co_await destroy_partial_blocks();
-  co_return Status();
+  co_return co_await limit_partial_blocks();
 }
 
 KeyRange BlockMapWriter::get_own_keys(const ChunkChange& change) const {
@@ -428,8 +430,10 @@ void BlockMapWriter::add_slot_writes(ChunkId chunk, OwnedBlocks written,
     if (write.lost_sectors == kAllSectors) {
       locations_.put(make_pointer_entry(key, kDestroyedBlock));
     } else {
-      appends.push_back({write.data, make_block_tag(BlockKind::kData, key), write.checksum,
-                         /*is_borrowed=*/write.checksum.has_value()});
+      std::optional<uint32_t> checksum = write.checksum;
+      if (!checksum && options_.find_checksum) checksum = options_.find_checksum(write.data);
+      appends.push_back(
+          {write.data, make_data_tag(key), checksum, /*is_borrowed=*/checksum.has_value()});
     }
   }
 }
@@ -455,7 +459,7 @@ Task<Status> BlockMapWriter::append_data(LogStream stream, std::span<const Block
                              get_location_block_index(get_tag_key(part[index].tag)), checksum,
                              *part[index].checksum);
       }
-      locations_.put(make_pointer_entry(get_tag_key(part[index].tag), pointers[index]));
+      locations_.put(make_location_entry({pointers[index], part[index].tag}));
     }
   }
   co_return Status();
@@ -552,7 +556,7 @@ Task<Status> BlockMapWriter::flush_locations(DetachPolicy policy) {
     const auto part = rest.first(std::min(rest.size(), kMaxSortedAddressCount));
     rest = rest.subspan(part.size());
     co_await slicer_.reserve_time(kTreeUpdateCost * part.size());
-    std::ranges::sort(part);
+    boost::sort::pdqsort_branchless(part.begin(), part.end());
     free_data_blocks(part);
   }
   co_return status;

@@ -3,6 +3,7 @@
 #include "store/map/block_map.h"
 #include "store/map/chunk_tip.h"
 #include "store/map/chunk_view_cache.h"
+#include "store/map/live_data.h"
 
 namespace pairstore {
 
@@ -26,7 +27,7 @@ struct UnreadableMapPages {
   }
 };
 
-// One transaction's changes to the block map. Only relocate_blocks() tasks may run concurrently. A
+// One transaction's changes to the block map. Only tasks that relocate may run concurrently. A
 // task's arguments must stay valid until it ends. After a failure the writer must be discarded.
 class BlockMapWriter {
  public:
@@ -38,10 +39,13 @@ class BlockMapWriter {
     UnreadableMapPages& unreadable_pages;
     // Receives the location key of each block that is unreadable, or is written with lost sectors.
     std::function<void(TreeKey)> on_unreadable_block;
-    // Beyond the limit on partial blocks, those with an unreadable sector become kDestroyedBlock.
-    bool may_destroy_partial_blocks = false;
+    // Beyond the limit on partial blocks, the sectors of unreadable bases become lost sectors.
+    bool may_discard_bases = false;
+    // Partial blocks without a base may leave a large table, for location entries with a mask.
+    bool has_lost_sector_masks = false;
     // write_blocks() is called more than once, so that ChunkTips can save scans.
     bool has_several_batches = false;
+    std::function<uint32_t(const std::byte*)> find_checksum;  // See CheckpointBatch.
   };
 
   struct Relocation {
@@ -58,7 +62,8 @@ class BlockMapWriter {
 
   Task<Status> detach_unreadable_pages();
   // Merges a bounded number of the detached pages and the bases of partial blocks that are readable
-  // again. Returns whether it merged any.
+  // again, and moves the masks of a large table of those to location entries. Returns whether it
+  // merged any.
   Task<Result<bool>> merge_readable_data();
   // Merges the partial blocks whose base is partial too, so that rewrites form no long chain.
   Task<Status> shorten_partial_chains();
@@ -73,6 +78,8 @@ class BlockMapWriter {
   // Moves the live blocks among those of a committed stripe. Fails only if an append does.
   // With may_destroy, the unreadable data blocks become kDestroyedBlock instead of staying.
   Task<Result<Relocation>> relocate_blocks(std::vector<TaggedBlock> blocks, bool may_destroy);
+  // The same for data blocks that have been read already.
+  Task<Result<Relocation>> relocate_loaded_blocks(LoadedBlocks loaded);
   // Writes the trees, removes the empty segments from the log, and returns the new state.
   Task<Result<BlockMapState>> finish();
 
@@ -161,8 +168,12 @@ class BlockMapWriter {
   Task<Status> flush_dead_blocks();
 
   // In block_relocation.cc.
-  Task<std::vector<TaggedBlock>> select_live_data(std::vector<TaggedBlock> blocks,
-                                                  Status& read_status);
+  [[nodiscard]] LivenessSources get_liveness_sources() const {
+    return {state_, locations_, dead_blocks_, slicer_};
+  }
+  // Appends those of loaded.blocks that are in blocks, which is a subsequence of them.
+  Task<Status> append_loaded_blocks(const LoadedBlocks& loaded,
+                                    std::span<const TaggedBlock> blocks);
   Task<Status> copy_data(std::span<const TaggedBlock> blocks, bool may_destroy,
                          Status& read_status);
   Task<Relocation> relocate_pages(std::span<const TaggedBlock> blocks);
@@ -171,9 +182,14 @@ class BlockMapWriter {
   Task<bool> reattach_pages();
   // Returns how many of the partial blocks it merged with their bases.
   Task<Result<size_t>> merge_partial_blocks(std::span<const TreeKey> keys);
-  // Returns the version's data block with the sectors of its base.
-  Task<Result<Bytes>> read_with_base(TreeKey key, PartialBlock block);
-  Task<> destroy_partial_blocks();
+  // Returns the version's data block with the sectors of its base. Adds those of them that the
+  // base's location entry marks as lost to lost_sectors.
+  Task<Result<Bytes>> read_with_base(TreeKey key, PartialBlock block, SectorMask& lost_sectors);
+  [[nodiscard]] bool should_move_lost_sector_masks() const;
+  // Fails with kLimitExceeded if the table of partial blocks is too large.
+  Task<Status> limit_partial_blocks();
+  Task<bool> is_base_lost(TreeKey key, PartialBlock block);
+  Task<> discard_lost_bases();
   Task<Status> recount_mapped_blocks(FamilyId family_id);
   void start_purge(FamilyId family_id);
   Task<Status> run_purges();
@@ -194,6 +210,8 @@ class BlockMapWriter {
   // Set during flush_locations(), which frees them in order at its end.
   std::optional<std::vector<BlockAddress>> replaced_addresses_;
   int64_t reclaim_budget_;
+  bool has_threads_;
+  uint64_t borrowed_block_count_ = 0;  // Of relocations. Their contents stay until they are sent.
   Duration update_cost_{};
 };
 

@@ -8,12 +8,7 @@ namespace {
 
 constexpr Duration kLookupCost(300);
 constexpr Duration kBlockReadCost(500);
-
-std::vector<BlockPointer> list_pointers(std::span<const TaggedBlock> blocks) {
-  std::vector<BlockPointer> pointers(blocks.size());
-  std::ranges::transform(blocks, pointers.begin(), &TaggedBlock::pointer);
-  return pointers;
-}
+constexpr uint64_t kMaxBorrowedBlockCount = 64 * kMiB / kBlockSize;
 
 }  // namespace
 
@@ -24,7 +19,7 @@ Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
   }
   Relocation relocation;
   std::vector<TaggedBlock> live_blocks =
-      co_await select_live_data(std::move(blocks), relocation.read_status);
+      co_await select_live_data(get_liveness_sources(), std::move(blocks), relocation.read_status);
   relocation.live_count = live_blocks.size();
   if (!live_blocks.empty()) record_probe("store.live_data_selected");
   std::ranges::sort(live_blocks, {}, &TaggedBlock::tag);
@@ -35,59 +30,43 @@ Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
   co_return relocation;
 }
 
-Task<std::vector<TaggedBlock>> BlockMapWriter::select_live_data(std::vector<TaggedBlock> blocks,
-                                                                Status& read_status) {
-  const auto bounds = std::ranges::minmax(
-      blocks, {}, [](const TaggedBlock& block) { return block.pointer.address; });
-  const KeyRange keys{get_dead_block_key(bounds.min.pointer.address),
-                      get_dead_block_key(bounds.max.pointer.address).get_group_end()};
-  const BufferedTree::PartialScan dead_masks = co_await dead_blocks_.scan_readable(keys);
-  std::erase_if(blocks, [&](const TaggedBlock& block) {
-    return is_marked_dead(dead_masks.entries, block.pointer.address) ||
-           !state_.families.contains(get_key_chunk(get_tag_key(block.tag)).family_id);
-  });
+Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_loaded_blocks(
+    LoadedBlocks loaded) {
+  Relocation relocation;
+  const std::vector<TaggedBlock> live_blocks =
+      co_await select_live_data(get_liveness_sources(), loaded.blocks, relocation.read_status);
+  relocation.live_count = live_blocks.size();
+  const Status status = co_await append_loaded_blocks(loaded, live_blocks);
+  if (!status) co_return forward_error(status);
+  co_return relocation;
+}
 
-  // A block that is not marked dead still has its entry somewhere in the location tree. That entry
-  // is current unless a page above it has a newer one, so no leaf has to be read.
-  const bool has_dead_marks = dead_masks.gaps.empty();
-  std::vector<Task<Result<std::optional<TreeEntry>>>> lookups;
-  lookups.reserve(blocks.size());
+Task<Status> BlockMapWriter::append_loaded_blocks(const LoadedBlocks& loaded,
+                                                  std::span<const TaggedBlock> blocks) {
+  if (!blocks.empty()) record_probe("store.data_relocated");
+  // Without threads, copying at once costs the same and bounds the memory of the contents.
+  const bool is_borrowed = has_threads_ && borrowed_block_count_ < kMaxBorrowedBlockCount;
+  if (is_borrowed) borrowed_block_count_ += loaded.blocks.size();
+  const std::shared_ptr<const void> owner = loaded.contents;
+  std::vector<BlockAppend> appends;
+  appends.reserve(blocks.size());
+  size_t index = 0;
   for (const TaggedBlock& block : blocks) {
-    co_await slicer_.reserve_time(kLookupCost);
-    const TreeKey key = get_tag_key(block.tag);
-    lookups.push_back(has_dead_marks ? locations_.find_buffered_entry(key)
-                                     : locations_.find_entry(key));
+    while (loaded.blocks[index].pointer != block.pointer) ++index;
+    appends.push_back({&(*loaded.contents)[index * kBlockSize], block.tag, block.pointer.checksum,
+                       is_borrowed, &owner});
   }
-  std::vector<TaggedBlock> live_blocks;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    const Result<std::optional<TreeEntry>> result = co_await lookups[index];
-    if (!result) {
-      read_status = forward_error(result);
-      continue;
-    }
-    const std::optional<TreeEntry>& entry = *result;
-    if (entry ? entry->value == blocks[index].pointer.address : has_dead_marks) {
-      live_blocks.push_back(blocks[index]);
-    }
-  }
-  co_return live_blocks;
+  co_return co_await append_data(LogStream::kRelocatedData, appends);
 }
 
 Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, bool may_destroy,
                                        Status& read_status) {
   if (blocks.empty()) co_return Status();
   co_await slicer_.reserve_time(kBlockReadCost * blocks.size());
-  const Result<Bytes> contents = co_await read_block_list(log_.get_array(), list_pointers(blocks));
-  if (contents) {
-    record_probe("store.data_relocated");
-    std::vector<BlockAppend> appends;
-    appends.reserve(blocks.size());
-    for (const TaggedBlock& block : blocks) {
-      appends.push_back(
-          {&(*contents)[appends.size() * kBlockSize], block.tag, block.pointer.checksum});
-    }
-    co_return co_await append_data(LogStream::kRelocatedData, appends);
-  }
+  std::vector<TaggedBlock> unread_blocks(blocks.begin(), blocks.end());
+  const Result<LoadedBlocks> contents =
+      co_await load_blocks(log_.get_array(), std::move(unread_blocks));
+  if (contents) co_return co_await append_loaded_blocks(*contents, contents->blocks);
   if (contents.error().code == ErrorCode::kUnavailable) {
     read_status = forward_error(contents);
     co_return Status();

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <list>
 #include <mutex>
 
+#include "base/bit_mixing.h"
 #include "runtime/condition.h"
 #include "store/stripes/segment_array.h"
 
@@ -24,10 +26,13 @@ enum class CachePriority : uint8_t { kLow, kHigh };
 template <typename Value>
 class BlockCache {
  public:
-  explicit BlockCache(uint64_t size_bytes)
+  // filter_size is 0, or a power of two from kMaxShardCount on. With a filter, most lookups of
+  // absent addresses take no lock, and the others cost one more cache miss.
+  explicit BlockCache(uint64_t size_bytes, size_t filter_size = 0)
       : shards_(std::bit_floor(std::clamp<uint64_t>(
             size_bytes / kCachedBlockSize / kMinEntriesPerShard, 1, kMaxShardCount))),
-        max_entries_per_shard_(size_bytes / kCachedBlockSize / shards_.size()) {}
+        max_entries_per_shard_(size_bytes / kCachedBlockSize / shards_.size()),
+        filter_(filter_size) {}
 
   [[nodiscard]] size_t get_max_entry_count() const {
     return max_entries_per_shard_ * shards_.size();
@@ -36,6 +41,9 @@ class BlockCache {
   // Calls visitor with the value, under a lock. Returns false if address is absent.
   template <std::invocable<const Value&> Visitor>
   bool visit_entry(BlockAddress address, Visitor visitor) {
+    if (!filter_.empty() && get_filter_count(address).load(std::memory_order_relaxed) == 0) {
+      return false;
+    }
     Shard& shard = get_shard(address);
     const std::lock_guard lock(shard.mutex);
     const auto found = shard.index.find(address);
@@ -62,6 +70,7 @@ class BlockCache {
         victims.splice(victims.end(), victims, victims.begin());
       }
       shard.index.erase(victims.front().address);
+      update_filter(victims.front().address, -1);
       list.splice(list.end(), victims, victims.begin());
     }
     Entry& entry = list.back();
@@ -69,6 +78,7 @@ class BlockCache {
     entry.priority = priority;
     initializer(entry.value);
     shard.index.emplace(address, std::prev(list.end()));
+    update_filter(address, 1);
   }
 
   void erase_entry(BlockAddress address) {
@@ -76,6 +86,7 @@ class BlockCache {
     const std::lock_guard lock(shard.mutex);
     if (const auto node = shard.index.extract(address)) {
       shard.get_list(node.mapped()->priority).erase(node.mapped());
+      update_filter(address, -1);
     }
   }
 
@@ -122,6 +133,20 @@ class BlockCache {
 
   Shard& get_shard(BlockAddress address) { return shards_[address & (shards_.size() - 1)]; }
 
+  // Nearby addresses share a cache line, and those of one count share a shard.
+  std::atomic<uint8_t>& get_filter_count(BlockAddress address) {
+    const uint64_t index = address + (mix_bits(address / kMaxShardCount) * kMaxShardCount);
+    return filter_[index & (filter_.size() - 1)];
+  }
+
+  // Requires the lock of the address's shard. A count that has reached its maximum stays there.
+  void update_filter(BlockAddress address, int change) {
+    if (filter_.empty()) return;
+    std::atomic<uint8_t>& count = get_filter_count(address);
+    const uint8_t value = count.load(std::memory_order_relaxed);
+    if (value < UINT8_MAX) count.store(value + change, std::memory_order_relaxed);
+  }
+
   EntryList& choose_victim_list(Shard& shard, CachePriority new_priority) const {
     const size_t low_count =
         shard.get_list(CachePriority::kLow).size() + (new_priority == CachePriority::kLow ? 1 : 0);
@@ -131,6 +156,7 @@ class BlockCache {
 
   std::vector<Shard> shards_;
   size_t max_entries_per_shard_;
+  std::vector<std::atomic<uint8_t>> filter_;  // No count is below that of its entries.
 };
 
 }  // namespace pairstore

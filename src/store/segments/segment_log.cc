@@ -6,6 +6,14 @@
 
 namespace pairstore {
 
+SegmentLog::SegmentLog(SegmentArray& array) : array_(array) {
+  array_.set_live_block_counter([this](SegmentId segment_id) -> std::optional<uint32_t> {
+    const auto entry = segments_.find(segment_id);
+    if (entry == segments_.end() || entry->second.is_held_by_detached_pages()) return std::nullopt;
+    return entry->second.live_blocks;
+  });
+}
+
 void SegmentLog::restore(SegmentTable segments, SegmentId next_segment_id) {
   segments_ = std::move(segments);
   committed_segments_ = segments_;
@@ -73,11 +81,11 @@ void SegmentLog::finish_stripe(SegmentId segment_id) {
   segments_.at(segment_id).end_offset = array_.get_segment_state(segment_id).written_blocks;
 }
 
-bool SegmentLog::free_block(BlockAddress address) {
-  const auto found = segments_.find(get_segment_id(address));
+bool SegmentLog::free_blocks(SegmentId segment_id, uint32_t block_count) {
+  const auto found = segments_.find(segment_id);
   if (found == segments_.end()) return false;
-  PAIRSTORE_CHECK(found->second.live_blocks > 0);
-  --found->second.live_blocks;
+  PAIRSTORE_CHECK(found->second.live_blocks >= block_count);
+  found->second.live_blocks -= block_count;
   return true;
 }
 

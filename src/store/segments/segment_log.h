@@ -43,7 +43,10 @@ using SegmentTable = absl::btree_map<SegmentId, SegmentUsage>;
 // end with commit() or roll_back().
 class SegmentLog {
  public:
-  explicit SegmentLog(SegmentArray& array) : array_(array) {}
+  explicit SegmentLog(SegmentArray& array);
+  SegmentLog(const SegmentLog&) = delete;
+  SegmentLog& operator=(const SegmentLog&) = delete;
+  ~SegmentLog() { array_.set_live_block_counter(nullptr); }
 
   [[nodiscard]] SegmentArray& get_array() const { return array_; }
   [[nodiscard]] const SegmentTable& get_segments() const { return segments_; }
@@ -72,8 +75,9 @@ class SegmentLog {
                        std::vector<BlockPointer>& pointers);
   // Brings end_offset and the array's descriptors up to date with every append.
   void finish_stripes();
-  // Returns false if the block's segment has been removed.
-  bool free_block(BlockAddress address);
+  // Returns false if the segment has been removed.
+  bool free_blocks(SegmentId segment_id, uint32_t block_count);
+  bool free_block(BlockAddress address) { return free_blocks(get_segment_id(address), 1); }
   void set_collected_offset(SegmentId segment_id, uint32_t offset);
   // Removes and returns the segments that hold no live block.
   SegmentTable remove_empty_segments();

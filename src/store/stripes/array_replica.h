@@ -4,14 +4,20 @@
 
 namespace pairstore::stripes {
 
+struct SegmentVersion {
+  SegmentId segment_id;
+  uint64_t version;  // Of its descriptor.
+
+  bool operator==(const SegmentVersion&) const = default;
+};
+
 // What reads need to know of a SegmentArray. It holds no pointers, so any thread can use it.
 struct ArrayLayout {
   uint32_t rows_per_extent = 0;
-  size_t disk_count = 0;
+  std::vector<DiskAddress> disk_addresses;  // By disk index.
   DiskMask usable_disks;
   std::vector<std::pair<SegmentId, SegmentDescriptor>> segments;  // By ascending ID.
-
-  bool operator==(const ArrayLayout&) const = default;
+  std::vector<SegmentVersion> versions;  // One for each of segments. Set by a LayoutPublisher.
 };
 
 // Reads the blocks of another thread's SegmentArray. It reconstructs those on unavailable and
@@ -21,10 +27,13 @@ class ArrayReplica final : public BlockSource {
  public:
   ArrayReplica(Clock& clock, DiskArray& disks);
 
+  // All layouts are from one LayoutPublisher. Any of them may be skipped.
   void set_layout(const ArrayLayout& layout);
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) override {
     reader_.read_blocks(reads, std::move(on_complete));
   }
+  // See SegmentArray::read_stripe_summary(). Fails if the layout lacks the stripe.
+  Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id, uint32_t offset);
 
  private:
   Clock& clock_;
@@ -32,6 +41,7 @@ class ArrayReplica final : public BlockSource {
   DiskList disks_;
   ErasureCodes codes_;
   SegmentMap segments_;
+  std::vector<SegmentVersion> versions_;  // Of segments_, in the same order.
   BlockReader reader_;
 };
 

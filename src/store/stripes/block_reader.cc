@@ -140,9 +140,9 @@ void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status>
          status = located ? Status{} : forward_error(located)]() mutable { on_complete(status); });
     return;
   }
-  const auto request = std::make_shared<Request>(Request{std::move(on_complete)});
+  Request& request = create_request(std::move(on_complete));
   for (const auto* next = located->begin(); next != located->end();) {
-    Run run{request, *next->segment, next->column, next->row};
+    Run run{&request, *next->segment, next->column, next->row};
     for (; next != located->end() && *next->segment == run.segment && next->column == run.column &&
            next->row == run.get_end_row() && run.cells.size() < kMaxCellsPerRun;
          ++next) {
@@ -161,11 +161,9 @@ Task<Result<StripeSummary>> BlockReader::read_stripe_summary(SegmentPointer segm
   // The request shares the buffer, because this task can be cancelled.
   const auto cell = std::make_shared<Bytes>(kBlockSize);
   Completion<Status> completion;
-  const auto request = std::make_shared<Request>();
-  request->on_complete = [cell, resume = completion.make_callback()](Status status) mutable {
-    resume(std::move(status));
-  };
-  Run run{.request = request, .segment = segment, .column = 0, .first_row = row};
+  Request& request = create_request([cell, resume = completion.make_callback()](
+                                        Status status) mutable { resume(std::move(status)); });
+  Run run{.request = &request, .segment = segment, .column = 0, .first_row = row};
   run.cells.push_back({.destination = cell->data()});
   start_run(std::move(run));
   const Status status = co_await completion;
@@ -181,9 +179,14 @@ Task<Result<StripeSummary>> BlockReader::read_stripe_summary(SegmentPointer segm
   co_return summary;
 }
 
+BlockReader::Request& BlockReader::create_request(Callback<Status> on_complete) {
+  return requests_.acquire_slot() = {std::move(on_complete)};
+}
+
 void BlockReader::start_run(Run new_run) {
-  const uint64_t run_id = next_run_id_++;
-  Run& run = runs_.emplace_hint(runs_.end(), run_id, std::move(new_run))->second;
+  RunSlot& slot = runs_.acquire_slot();
+  const RunId run_id{&slot, slot.finished_count};
+  Run& run = slot.run.emplace(std::move(new_run));
   ++run.request->pending_run_count;
   Disk& disk = *run.segment->disks[run.column];
   const bool is_readable =
@@ -199,10 +202,9 @@ void BlockReader::start_run(Run new_run) {
   if (!hedge_timer_->is_pending()) hedge_timer_->start(kTickInterval);
 }
 
-void BlockReader::handle_direct_read(uint64_t run_id, const Result<ByteSpan>& result) {
-  const auto entry = runs_.find(run_id);
-  if (entry == runs_.end()) return;
-  Run& run = entry->second;
+void BlockReader::handle_direct_read(RunId run_id, const Result<ByteSpan>& result) {
+  if (run_id.find_run() == nullptr) return;
+  Run& run = *run_id.find_run();
   if (result && run.fill_from_column(*result)) {
     finish_run(run_id, {});
     return;
@@ -219,18 +221,20 @@ void BlockReader::handle_direct_read(uint64_t run_id, const Result<ByteSpan>& re
 }
 
 void BlockReader::hedge_lagging_runs() {
-  for (auto& [run_id, run] : runs_) {
-    if (run.reconstruction) continue;
+  for (size_t index = 0; index < runs_.get_slot_count(); ++index) {
+    RunSlot& slot = runs_.get_slot(index);
+    if (!slot.run || slot.run->reconstruction) continue;
+    Run& run = *slot.run;
     if (run.should_avoid_disk()) {
       record_probe("stripes.hedged_read");
-      run.reconstruction = reconstruct_run(run_id, run);
+      run.reconstruction = reconstruct_run({&slot, slot.finished_count}, run);
     } else if (!hedge_timer_->is_pending()) {
       hedge_timer_->start(kTickInterval);
     }
   }
 }
 
-Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
+Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
   const Segment& segment = *run.segment;
   RowBuffer rows(clock_, run.segment, run.first_row, run.get_end_row());
   rows.start_reads(run.get_source_columns().reset(run.column));
@@ -306,13 +310,17 @@ void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
                    });
 }
 
-void BlockReader::finish_run(uint64_t run_id, const Status& status) {
-  const auto entry = runs_.find(run_id);
-  if (entry == runs_.end()) return;
-  const std::shared_ptr<Request> request = std::move(entry->second.request);
-  runs_.erase(entry);
-  if (!status) request->status = status;
-  if (--request->pending_run_count == 0) request->on_complete(request->status);
+void BlockReader::finish_run(RunId run_id, const Status& status) {
+  if (run_id.find_run() == nullptr) return;
+  Request& request = *run_id.find_run()->request;
+  ++run_id.slot->finished_count;
+  run_id.slot->run.reset();
+  runs_.release_slot(*run_id.slot);
+  if (!status) request.status = status;
+  if (--request.pending_run_count > 0) return;
+  Request finished = std::exchange(request, {});
+  requests_.release_slot(request);
+  finished.on_complete(std::move(finished.status));
 }
 
 void BlockReader::defer_call(Callback<> call) {

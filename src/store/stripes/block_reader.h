@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/slot_pool.h"
 #include "store/stripes/row_buffer.h"
 
 namespace pairstore::stripes {
@@ -36,7 +37,7 @@ class BlockReader {
 
   // The cells of one request that are adjacent in one column.
   struct Run {
-    std::shared_ptr<Request> request;
+    Request* request = nullptr;
     SegmentPointer segment;
     uint32_t column = 0;
     uint32_t first_row = 0;
@@ -66,21 +67,38 @@ class BlockReader {
     bool fill_from_rows(RowBuffer& rows);
   };
 
+  // A read of a disk can outlast its run, if a reconstruction has finished that.
+  struct RunSlot {
+    uint64_t finished_count = 0;
+    std::optional<Run> run;
+  };
+
+  struct RunId {
+    RunSlot* slot;
+    uint64_t finished_count;
+
+    // Returns null once the run has finished.
+    [[nodiscard]] Run* find_run() const {
+      return slot->finished_count == finished_count ? &*slot->run : nullptr;
+    }
+  };
+
+  Request& create_request(Callback<Status> on_complete);
   void start_run(Run new_run);
-  void handle_direct_read(uint64_t run_id, const Result<ByteSpan>& result);
+  void handle_direct_read(RunId run_id, const Result<ByteSpan>& result);
   void hedge_lagging_runs();
-  Task<> reconstruct_run(uint64_t run_id, Run& run);
+  Task<> reconstruct_run(RunId run_id, Run& run);
   void repair_run(const Run& run, RowBuffer& rows);
-  void finish_run(uint64_t run_id, const Status& status);
+  void finish_run(RunId run_id, const Status& status);
   void defer_call(Callback<> call);
 
   Clock& clock_;
   const SegmentMap& segments_;
   Recovery recovery_;
   std::function<bool()> should_cancel_waiting_reads_;  // See StoreEnvironment.
-  uint64_t next_run_id_ = 0;
   uint64_t damaged_run_count_ = 0;
-  std::map<uint64_t, Run> runs_;
+  SlotPool<Request> requests_;
+  SlotPool<RunSlot> runs_;
   size_t pending_repair_count_ = 0;
   std::vector<Callback<>> deferred_calls_;
   std::unique_ptr<Timer> deferral_timer_;

@@ -21,6 +21,10 @@ DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callba
       verification_timer_(clock.create_timer([this] { retry_unreadable_range(); })) {}
 
 void DiskQueue::read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) {
+  if (queued_reads_.empty() && outstanding_read_bytes_ < kMaxOutstandingReadBytes) {
+    start_read({offset, length, std::move(on_complete)});
+    return;
+  }
   queued_reads_.push_back({offset, length, std::move(on_complete)});
   start_queued_reads();
 }
@@ -35,22 +39,25 @@ void DiskQueue::start_queued_reads() {
 void DiskQueue::start_read(QueuedRead read) {
   outstanding_read_bytes_ += read.length;
   ++read_counts_by_start_time_[busy_time_];
-  disks_.read(address_, read.offset, read.length,
-              [this, start = record_start(), offset = read.offset, length = read.length,
-               on_complete = std::move(read.on_complete)](Result<ByteSpan> result) mutable {
-                const Duration latency = record_completion(start, result.has_value());
-                if (result) read_latency_.add_sample(latency);
-                next_read_sample_time_ =
-                    start.time + latency +
-                    std::min(kSlownessFactor * latency, kMaxReadSampleInterval);
-                outstanding_read_bytes_ -= length;
-                const auto entry = read_counts_by_start_time_.find(start.busy_time);
-                if (--entry->second == 0) read_counts_by_start_time_.erase(entry);
-                start_queued_reads();
-                if (!result && result.error().code == ErrorCode::kIoError)
-                  handle_read_error(offset);
-                on_complete(std::move(result));
-              });
+  OutstandingRead& slot = outstanding_reads_.acquire_slot();
+  slot = {std::move(read), record_start()};
+  disks_.read(address_, slot.offset, slot.length,
+              [this, &slot](Result<ByteSpan> result) { finish_read(slot, std::move(result)); });
+}
+
+void DiskQueue::finish_read(OutstandingRead& slot, Result<ByteSpan> result) {
+  OutstandingRead read = std::move(slot);
+  outstanding_reads_.release_slot(slot);
+  const Duration latency = record_completion(read.start, result.has_value());
+  if (result) read_latency_.add_sample(latency);
+  next_read_sample_time_ =
+      read.start.time + latency + std::min(kSlownessFactor * latency, kMaxReadSampleInterval);
+  outstanding_read_bytes_ -= read.length;
+  const auto entry = read_counts_by_start_time_.find(read.start.busy_time);
+  if (--entry->second == 0) read_counts_by_start_time_.erase(entry);
+  start_queued_reads();
+  if (!result && result.error().code == ErrorCode::kIoError) handle_read_error(read.offset);
+  read.on_complete(std::move(result));
 }
 
 // A block in the other half of the disk tells a bad sector from a disk that fails every read.

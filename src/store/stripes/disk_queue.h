@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/slot_pool.h"
 #include "runtime/clock.h"
 #include "runtime/latency_estimator.h"
 #include "shelf/disk_array.h"
@@ -110,6 +111,10 @@ class DiskQueue {
     Duration busy_time;
   };
 
+  struct OutstandingRead : QueuedRead {
+    StartTime start;
+  };
+
   struct Range {
     uint64_t offset;
     size_t length;
@@ -118,6 +123,7 @@ class DiskQueue {
   void handle_read_error(uint64_t offset);
   void retry_unreadable_range();
   void start_read(QueuedRead read);
+  void finish_read(OutstandingRead& slot, Result<ByteSpan> result);
   void start_queued_reads();
   void start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                    WriteSource source, Callback<Status> on_complete);
@@ -154,6 +160,7 @@ class DiskQueue {
   size_t outstanding_read_bytes_ = 0;
   absl::btree_map<Duration, size_t> read_counts_by_start_time_;  // Keys are values of busy_time_.
   std::deque<QueuedRead> queued_reads_;
+  SlotPool<OutstandingRead> outstanding_reads_;
   std::map<uint64_t, uint64_t> write_offsets_by_end_;
   std::deque<QueuedWrite> queued_writes_;
 };

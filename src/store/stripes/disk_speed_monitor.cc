@@ -19,14 +19,27 @@ constexpr uint64_t kProbeWriteCount = 8;
 // Leaving out a shelf doubles the load of the others.
 constexpr int kMinPeerRateFactor = 2;
 constexpr Duration kMaxConfirmationDelay = std::chrono::seconds(24);
+// Of checkpoints, on all disks together. Above it, a 4+2 pool completes 30 MiB of writes within the
+// 15 s that hosts tolerate, and parity matters more (journal/5202-excluding-a-very-slow-shelf.md).
+constexpr uint64_t kMaxExcludingBytesPerSecond = 3 * kMiB;
+
+uint64_t sum_checkpoint_bytes(const DiskTable& disks) {
+  uint64_t total_bytes = 0;
+  for (size_t index = 0; index < disks.get_disk_count(); ++index) {
+    total_bytes += disks.get_disk(index).queue.get_checkpoint_bytes();
+  }
+  return total_bytes;
+}
 
 }  // namespace
 
 DiskSpeedMonitor::DiskSpeedMonitor(StoreEnvironment& environment, const DiskTable& disks,
-                                   const SegmentTable& table, Callback<> on_change)
+                                   const SegmentTable& table,
+                                   std::function<bool(size_t)> is_awaited, Callback<> on_change)
     : environment_(environment),
       disks_(disks),
       table_(table),
+      is_awaited_(std::move(is_awaited)),
       on_change_(std::move(on_change)),
       stall_timeout_(environment.runtime) {}
 
@@ -34,14 +47,31 @@ void DiskSpeedMonitor::handle_tick(size_t disk_index) {
   const Disk& disk = disks_.get_disk(disk_index);
   if (disk.speed == DiskSpeed::kStalled) check_stalled_disk(disk_index);
   if (disk.is_preferred()) check_inactivity(disk_index);
-  if (disk.is_preferred()) check_checkpoint_time(disk_index);
+  if (disk.is_preferred() || (disk.is_usable() && is_awaited_(disk_index))) {
+    check_checkpoint_time(disk_index);
+  }
+}
+
+void DiskSpeedMonitor::start_checkpoint(bool is_urgent) {
+  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (!is_urgent && disks_.get_disk(index).is_slow()) histories_[index].lag_time = {};
+  }
+}
+
+void DiskSpeedMonitor::readmit_needed_disks() {
+  if (disks_.has_write_quorum(disks_.get_usable_disks())) return;
+  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    Disk& disk = disks_.get_disk(index);
+    if (disk.speed == DiskSpeed::kExcluded) disk.speed = DiskSpeed::kSlow;
+  }
 }
 
 void DiskSpeedMonitor::handle_answer(size_t disk_index, Duration inactivity) {
   History& history = histories_[disk_index];
   history.measurement_inactivity = {};
   const DiskSpeed speed = disks_.get_disk(disk_index).speed;
-  if (speed != DiskSpeed::kSlow) stall_timeout_.add_sample(inactivity);
+  if (speed == DiskSpeed::kNormal || speed == DiskSpeed::kStalled)
+    stall_timeout_.add_sample(inactivity);
   if (speed == DiskSpeed::kStalled && !history.drain_time) history.drain_time.emplace();
 }
 
@@ -74,8 +104,8 @@ void DiskSpeedMonitor::check_inactivity(size_t disk_index) {
   }
   if (inactivity < timeout || !disks_.has_write_quorum(fast_disks)) return;
   record_probe("stripes.disk_stalled");
-  for (size_t index = get_disk_address(disk_index).shelf_index; index < disks_.get_disk_count();
-       index += kShelfCount) {
+  for (const size_t index :
+       disks_.get_shelf_disks(disks_.get_disk(disk_index).address.shelf_index)) {
     const Disk& sibling = disks_.get_disk(index);
     if (sibling.is_preferred() && sibling.queue.get_inactivity() >= kProbeDelay)
       mark_stalled(index);
@@ -110,15 +140,24 @@ void DiskSpeedMonitor::check_checkpoint_time(size_t disk_index) {
   if (!disk.queue.has_checkpoint_operations()) return;
   History& history = histories_[disk_index];
   const uint64_t checkpoint_bytes = disk.queue.get_checkpoint_bytes();
-  if (history.lag_time == Duration::zero()) history.lag_start_bytes = checkpoint_bytes;
+  if (history.lag_time == Duration::zero()) {
+    history.lag_start_bytes = checkpoint_bytes;
+    if (disk.is_slow()) history.lag_start_pool_bytes = sum_checkpoint_bytes(disks_);
+  }
   history.lag_time =
       is_checkpoint_time_outlier(disk) ? history.lag_time + kTickInterval : Duration::zero();
   if (history.lag_time < kMaxLagTime || confirmation_.is_running() ||
       environment_.runtime.get_time() < next_confirmation_time_) {
     return;
   }
+  if (disk.is_slow() && divide_by_rate(sum_checkpoint_bytes(disks_) - history.lag_start_pool_bytes,
+                                       kMaxExcludingBytesPerSecond) >= history.lag_time) {
+    history.lag_time = {};
+    return;
+  }
   // The disks of a slow shelf are left out together, which repeats only one checkpoint.
-  DiskMask lagging_disks = disks_.get_preferred_disks();
+  DiskMask lagging_disks = disks_.select_disks(
+      [&disk](const Disk& other) { return other.is_usable() && other.speed == disk.speed; });
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
     if (histories_[index].lag_time < kMaxLagTime / 2) lagging_disks.reset(index);
   }
@@ -143,6 +182,7 @@ Task<> DiskSpeedMonitor::confirm_slow_disks(DiskMask lagging_disks, uint64_t byt
   const TimePoint start_time = environment_.runtime.get_time();
   const TimePoint deadline = start_time + (lagging_duration / kMinPeerRateFactor) + kTickInterval;
 
+  const DiskMask slow_disks = lagging_disks & ~disks_.get_preferred_disks();
   std::vector<std::pair<size_t, Task<bool>>> probes;
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
     if (lagging_disks[index] || !disks_.get_disk(index).is_preferred()) continue;
@@ -155,7 +195,11 @@ Task<> DiskSpeedMonitor::confirm_slow_disks(DiskMask lagging_disks, uint64_t byt
   }
   const DiskMask preferred_disks = disks_.get_preferred_disks();
   if (disks_.can_leave_out(preferred_disks & ~fast_disks)) {
-    handle_slow_disks(lagging_disks & preferred_disks);
+    for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+      if (slow_disks[index] && disks_.get_disk(index).speed == DiskSpeed::kSlow)
+        exclude_disk(index);
+    }
+    handle_slow_disks(lagging_disks & ~slow_disks & preferred_disks);
     co_return;
   }
   record_probe("stripes.slow_disk_refuted");
@@ -231,6 +275,19 @@ void DiskSpeedMonitor::mark_slow(size_t disk_index) {
       "disk {} is at least {} times slower than the others; checkpoints leave it out while they "
       "can keep full parity; check its device and the network to its shelf",
       disks_.get_disk_name(disk_index), kSlownessFactor);
+}
+
+void DiskSpeedMonitor::exclude_disk(size_t disk_index) {
+  record_probe("stripes.disk_excluded");
+  Disk& disk = disks_.get_disk(disk_index);
+  disk.speed = DiskSpeed::kExcluded;
+  disk.queue.record_failure();
+  histories_[disk_index].lag_time = {};
+  environment_.logger.log_warning(
+      "disk {} holds checkpoints below {} MiB/s, and the pool is too full to leave it out with "
+      "full parity; continuing without it and with less parity; check its device and the network "
+      "to its shelf",
+      disks_.get_disk_name(disk_index), kMaxExcludingBytesPerSecond / kMiB);
 }
 
 }  // namespace pairstore::stripes

@@ -7,7 +7,7 @@
 namespace pairstore::stripes {
 
 // Sets Disk::speed. A disk falls behind only relative to other disks that can take its place: they
-// must have done the same work in a fraction of the time. SlowDiskProber ends DiskSpeed::kSlow.
+// must have done the same work in a fraction of the time. SlowDiskProber ends kSlow and kExcluded.
 //
 //   kNormal  -> kStalled  It has answered nothing for the StallTimeout, and for longer than a
 //                         working shelf's backlog would take at the other disks' rate.
@@ -15,15 +15,23 @@ namespace pairstore::stripes {
 //                         disks write twice as fast, or ReadSpeedProber has reported it.
 //   kStalled -> kNormal   It has completed the writes of the abandoned checkpoint.
 //   kStalled -> kSlow     It answers again, but takes long to complete them.
+//   kSlow -> kExcluded    Checkpoints lack the space to leave it out with full parity, have waited
+//                         for it for seconds, and write under 3 MiB/s in all.
+//   kExcluded -> kSlow    The other disks are too few for a checkpoint.
 class DiskSpeedMonitor {
  public:
-  // on_change runs after a disk's speed has changed.
+  // is_awaited tells whether the running checkpoint writes to a disk. on_change runs after a disk's
+  // speed has changed.
   DiskSpeedMonitor(StoreEnvironment& environment, const DiskTable& disks, const SegmentTable& table,
-                   Callback<> on_change);
+                   std::function<bool(size_t disk_index)> is_awaited, Callback<> on_change);
 
   // See DiskQueue::Callbacks.
   void handle_tick(size_t disk_index);
   void handle_answer(size_t disk_index, Duration inactivity);
+  // The waits of consecutive checkpoints for a slow disk add up only while they delay hosts.
+  void start_checkpoint(bool is_urgent);
+  // Call after each change of a disk's state. It does not call on_change.
+  void readmit_needed_disks();
   // disks must be preferred.
   void handle_slow_disks(const DiskMask& disks);
 
@@ -36,13 +44,14 @@ class DiskSpeedMonitor {
     bool is_measuring = false;
     Duration lag_time{};           // For which checkpoints have waited, with the disk an outlier.
     uint64_t lag_start_bytes = 0;  // DiskQueue::get_checkpoint_bytes() when lag_time began.
+    uint64_t lag_start_pool_bytes = 0;   // Their sum over all disks. Only for a slow disk.
     std::optional<Duration> drain_time;  // Since a stalled disk's first answer.
   };
 
   void check_inactivity(size_t disk_index);
   void measure_read_time(size_t disk_index, Duration max_latency);
   void check_checkpoint_time(size_t disk_index);
-  // Marks lagging_disks as slow if other disks exceed their rate, which is bytes in lag_time.
+  // Demotes lagging_disks if other disks exceed their rate, which is bytes in lag_time.
   Task<> confirm_slow_disks(DiskMask lagging_disks, uint64_t bytes, Duration lag_time);
   // Returns false if a write fails, or if they do not all complete by deadline.
   Task<bool> write_probes(size_t disk_index, uint64_t write_size, TimePoint deadline);
@@ -50,10 +59,12 @@ class DiskSpeedMonitor {
   [[nodiscard]] bool is_checkpoint_time_outlier(const Disk& disk) const;
   void mark_stalled(size_t disk_index);
   void mark_slow(size_t disk_index);
+  void exclude_disk(size_t disk_index);
 
   StoreEnvironment& environment_;
   const DiskTable& disks_;
   const SegmentTable& table_;
+  std::function<bool(size_t)> is_awaited_;
   Callback<> on_change_;
   StallTimeout stall_timeout_;
   std::array<History, kMaxDiskCount> histories_{};

@@ -38,17 +38,32 @@ DiskTable::DiskTable(StoreEnvironment& environment, Callbacks callbacks)
         callbacks_.on_suspension_change();
       })) {}
 
-void DiskTable::restore_records(std::span<const DiskRecord> records, const Geometry& geometry) {
+void DiskTable::restore_disks(std::span<const StoredDisk> stored_disks, const Geometry& geometry) {
   geometry_ = geometry;
-  const size_t min_slot_count = records.empty() ? environment_.pool.get_pool().data_disks_per_shelf
-                                                : geometry.columns_per_shelf;
-  while (!records.empty() && records.back().disk_id == 0 && records.back().is_failed == 0) {
-    records = records.first(records.size() - 1);
+  if (stored_disks.empty()) {
+    const size_t shelf_count = environment_.pool.get_shelf_count();
+    for (size_t index = 0; index < shelf_count * environment_.pool.get_pool().data_disks_per_shelf;
+         ++index) {
+      const DiskAddress address = get_initial_disk_address(index, shelf_count);
+      add_disk(address, get_initial_shelf_role(environment_.pool, address.shelf_index));
+    }
+    return;
   }
-  add_slots(std::max(records.size(), min_slot_count * kShelfCount));
-  for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
-    disks_[disk_index]->record = records[disk_index];
-    generation_ = std::max(generation_, records[disk_index].invalidation_generation);
+  size_t slot_count = geometry.columns_per_shelf;
+  for (const StoredDisk& stored : stored_disks) {
+    const bool is_occupied = stored.record.disk_id != 0 || stored.record.is_failed != 0;
+    if (is_occupied || stored.address.shelf_index >= kQuorumShelfCount) {
+      slot_count = std::max<size_t>(slot_count, stored.address.slot_index + 1);
+    }
+  }
+  // Only a table of three shelves can have further slots, and they are at its end.
+  for (const StoredDisk& stored : stored_disks) {
+    if (stored.address.slot_index >= slot_count) break;
+    add_disk(stored.address, stored.role);
+    disks_.back()->record = stored.record;
+    disks_.back()->last_size_bytes = stored.size_bytes;
+    disks_.back()->extent_count = std::max(stored.extent_count, geometry.extents_per_disk);
+    generation_ = std::max(generation_, stored.record.invalidation_generation);
   }
 }
 
@@ -56,25 +71,74 @@ void DiskTable::add_slots(size_t min_disk_count) {
   while (disks_.size() < min_disk_count) add_slot();
 }
 
+void DiskTable::add_disk(DiskAddress address, ShelfRole role) {
+  const size_t disk_index = disks_.size();
+  PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
+  PAIRSTORE_CHECK(address.slot_index == shelf_disks_[address.shelf_index].size());
+  DiskQueue::Callbacks callbacks{
+      .on_tick = [this, disk_index] { handle_tick(disk_index); },
+      .on_answer =
+          [this, disk_index](Duration inactivity) { callbacks_.on_answer(disk_index, inactivity); },
+      .on_sync = [this, disk_index] { record_sync(disk_index); },
+      .on_readability_change = [this, disk_index] { handle_readability_change(disk_index); }};
+  disks_.emplace_back(
+      new Disk{.queue = {environment_.runtime, environment_.disks, address, std::move(callbacks)},
+               .address = address,
+               .role = role,
+               .extent_count = geometry_.extents_per_disk});
+  shelf_disks_[address.shelf_index].push_back(static_cast<uint16_t>(disk_index));
+  active_shelves_[address.shelf_index] = role == ShelfRole::kActive;
+}
+
 void DiskTable::add_slot() {
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    const size_t disk_index = disks_.size();
-    PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
-    DiskQueue::Callbacks callbacks{
-        .on_tick = [this, disk_index] { handle_tick(disk_index); },
-        .on_answer = [this, disk_index](
-                         Duration inactivity) { callbacks_.on_answer(disk_index, inactivity); },
-        .on_sync = [this, disk_index] { record_sync(disk_index); },
-        .on_readability_change = [this, disk_index] { handle_readability_change(disk_index); }};
-    disks_.emplace_back(new Disk{.queue = {environment_.runtime, environment_.disks,
-                                           get_disk_address(disk_index), std::move(callbacks)}});
+  const auto slot_index = static_cast<uint16_t>(get_slot_count());
+  for (size_t shelf_index = 0; shelf_index < kMaxShelfCount; ++shelf_index) {
+    if (shelf_disks_[shelf_index].empty()) continue;
+    add_disk({static_cast<uint16_t>(shelf_index), slot_index}, get_shelf_role(shelf_index));
   }
 }
 
+void DiskTable::set_shelf_role(size_t shelf_index, ShelfRole role) {
+  for (size_t slot_index = shelf_disks_[shelf_index].size(); slot_index < get_slot_count();
+       ++slot_index) {
+    add_disk({static_cast<uint16_t>(shelf_index), static_cast<uint16_t>(slot_index)}, role);
+  }
+  active_shelves_[shelf_index] = role == ShelfRole::kActive;
+  for (const uint16_t disk_index : shelf_disks_[shelf_index]) {
+    Disk& disk = *disks_[disk_index];
+    disk.role = role;
+    if (role != ShelfRole::kRetired) continue;
+    // get_generation() is the highest of these, and must not decrease at a restore.
+    disk.record = {.invalidation_generation = disk.record.invalidation_generation};
+    disk.last_size_bytes = 0;
+    disk.extent_count = geometry_.extents_per_disk;
+    disk.speed = DiskSpeed::kNormal;
+    disk.is_suspended = disk.is_replaced = disk.is_rolled_back = disk.is_too_small = false;
+  }
+  refresh_states();
+}
+
+ShelfRole DiskTable::get_shelf_role(size_t shelf_index) const {
+  const std::vector<uint16_t>& disk_indexes = shelf_disks_[shelf_index];
+  return disk_indexes.empty() ? ShelfRole::kRetired : disks_[disk_indexes.front()]->role;
+}
+
+std::optional<size_t> DiskTable::find_disk_index(DiskAddress address) const {
+  if (address.shelf_index >= kMaxShelfCount || address.slot_index >= get_slot_count() ||
+      get_shelf_role(address.shelf_index) == ShelfRole::kRetired) {
+    return std::nullopt;
+  }
+  return shelf_disks_[address.shelf_index][address.slot_index];
+}
+
 bool DiskTable::is_next_slot_occupied() const {
-  const size_t end_index = std::min(disks_.size() + kShelfCount, kMaxDiskCount);
-  for (size_t disk_index = disks_.size(); disk_index < end_index; ++disk_index) {
-    if (environment_.disks.get_disk_state(get_disk_address(disk_index)).is_available) return true;
+  if (get_slot_count() == kMaxDataDisksPerShelf) return false;
+  for (size_t shelf_index = 0; shelf_index < kMaxShelfCount; ++shelf_index) {
+    const DiskAddress address{static_cast<uint16_t>(shelf_index),
+                              static_cast<uint16_t>(get_slot_count())};
+    if (active_shelves_[shelf_index] && environment_.disks.get_disk_state(address).is_available) {
+      return true;
+    }
   }
   return false;
 }
@@ -116,12 +180,12 @@ void DiskTable::finish_attempt(bool is_success, const DiskMask& disconnected_dis
 
 void DiskTable::record_interruption(const DiskMask& failed_disks) {
   // A failed sync disconnects the whole shelf, but handle_tick() suspends only the disk at fault.
-  std::bitset<kShelfCount> has_write_error;
-  for (size_t index = 0; index < disks_.size(); ++index) {
-    if (disks_[index]->queue.get_write_error_count() > 0) has_write_error.set(index % kShelfCount);
+  ShelfMask has_write_error;
+  for (const auto& disk : disks_) {
+    if (disk->queue.get_write_error_count() > 0) has_write_error.set(disk->address.shelf_index);
   }
   for (size_t index = 0; index < disks_.size(); ++index) {
-    if (failed_disks[index] && !has_write_error[index % kShelfCount] &&
+    if (failed_disks[index] && !has_write_error[disks_[index]->address.shelf_index] &&
         ++disks_[index]->interruption_count >= kMaxInterruptionCount) {
       suspend_disk(index);
     }
@@ -137,7 +201,9 @@ void DiskTable::handle_suspension_expiry() {
 void DiskTable::refresh_state(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
   const DiskState previous =
-      std::exchange(disk.state, environment_.disks.get_disk_state(get_disk_address(disk_index)));
+      std::exchange(disk.state, disk.role == ShelfRole::kRetired
+                                    ? DiskState()
+                                    : environment_.disks.get_disk_state(disk.address));
   if (!disk.state.is_available) {
     if (previous.is_available) {
       disk.queue.record_failure();
@@ -146,7 +212,8 @@ void DiskTable::refresh_state(size_t disk_index) {
     if (disk.speed == DiskSpeed::kStalled) disk.speed = DiskSpeed::kNormal;
     return;
   }
-  disk.is_too_small = disk.state.size_bytes < geometry_.get_disk_size();
+  disk.last_size_bytes = disk.state.size_bytes;
+  disk.is_too_small = disk.state.size_bytes < get_required_size(disk_index);
   const bool has_changed = !previous.is_available || previous.disk_id != disk.state.disk_id;
   if (has_changed) {
     if (previous.is_available) disk.queue.record_failure();
@@ -203,7 +270,7 @@ void DiskTable::invalidate_disk(size_t disk_index) {
 
 void DiskTable::record_sync(size_t disk_index) {
   DiskRecord& record = disks_[disk_index]->record;
-  const DiskState state = environment_.disks.get_disk_state(get_disk_address(disk_index));
+  const DiskState state = environment_.disks.get_disk_state(disks_[disk_index]->address);
   if (state.disk_id != record.disk_id) return;
   record.write_generation = std::max(record.write_generation, state.write_generation);
 }
@@ -211,41 +278,94 @@ void DiskTable::record_sync(size_t disk_index) {
 uint64_t DiskTable::get_min_disk_size() const {
   uint64_t size_bytes = UINT64_MAX;
   for (const auto& disk : disks_) {
+    if (disk->role != ShelfRole::kActive) continue;
     size_bytes = std::min(size_bytes, disk->is_usable() ? disk->state.size_bytes : 0);
   }
   return size_bytes;
 }
 
+bool DiskTable::grow_disks(bool may_differ) {
+  const auto count_extents = [this](uint64_t size_bytes) {
+    return grow_geometry(geometry_, size_bytes, get_active_shelf_count()).extents_per_disk;
+  };
+  const auto count_possible_extents = [&](const Disk& disk) {
+    return std::max(disk.extent_count, disk.is_usable() ? count_extents(disk.state.size_bytes) : 0);
+  };
+  // A replacement must hold a disk's extents, so a disk gets none that no segment could use.
+  const auto useful_count = static_cast<uint32_t>(
+      may_differ ? count_segment_capacity(~DiskMask(), count_possible_extents) : 0);
+  const uint32_t common_count =
+      std::max(geometry_.extents_per_disk, count_extents(get_min_disk_size()));
+  bool has_grown = common_count > geometry_.extents_per_disk;
+  for (const auto& disk : disks_) {
+    const uint32_t count =
+        std::max(common_count, std::min(count_possible_extents(*disk), useful_count));
+    if (count <= disk->extent_count) continue;
+    disk->extent_count = count;
+    has_grown = true;
+  }
+  geometry_.extents_per_disk = common_count;
+  return has_grown;
+}
+
+bool DiskTable::has_unequal_disks() const {
+  return std::ranges::any_of(
+      disks_, [this](const auto& disk) { return disk->extent_count > geometry_.extents_per_disk; });
+}
+
+size_t DiskTable::count_segment_capacity(const DiskMask& counted_disks) const {
+  return count_segment_capacity(counted_disks, &Disk::extent_count);
+}
+
+size_t DiskTable::count_segment_capacity(
+    const DiskMask& counted_disks,
+    const std::function<uint32_t(const Disk&)>& get_extent_count) const {
+  const DiskMask installed_disks = get_installed_disks();
+  size_t segment_count = SIZE_MAX;
+  for (size_t shelf_index = 0; shelf_index < kMaxShelfCount; ++shelf_index) {
+    if (!active_shelves_[shelf_index]) continue;
+    std::vector<size_t> all_counts;
+    std::vector<size_t> counts;
+    for (const uint16_t disk_index : shelf_disks_[shelf_index]) {
+      if (!installed_disks[disk_index]) continue;
+      all_counts.push_back(get_extent_count(*disks_[disk_index]));
+      if (counted_disks[disk_index]) counts.push_back(all_counts.back());
+    }
+    if (counts.size() < geometry_.columns_per_shelf) counts = all_counts;
+    segment_count =
+        std::min(segment_count, count_shelf_segments(counts, geometry_.columns_per_shelf));
+  }
+  return segment_count;
+}
+
 std::string DiskTable::get_disk_name(size_t disk_index) const {
-  return get_data_disk_name(environment_.pool, get_disk_address(disk_index));
+  return get_data_disk_name(environment_.pool, disks_[disk_index]->address);
 }
 
 size_t DiskTable::count_complete_slots() const {
-  std::array<size_t, kShelfCount> slot_counts{};
-  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
-    const DiskAddress address = get_disk_address(disk_index);
-    if (disks_[disk_index]->record.disk_id != 0) {
-      slot_counts[address.shelf_index] = address.slot_index + 1;
+  std::array<size_t, kMaxShelfCount> slot_counts{};
+  for (const auto& disk : disks_) {
+    if (disk->role == ShelfRole::kActive && disk->record.disk_id != 0) {
+      slot_counts[disk->address.shelf_index] = disk->address.slot_index + 1;
     }
   }
-  std::ranges::replace(slot_counts, size_t{0}, disks_.size() / kShelfCount);
+  std::ranges::replace(slot_counts, size_t{0}, get_slot_count());
   return std::max<size_t>(std::ranges::min(slot_counts), geometry_.columns_per_shelf);
 }
 
 DiskMask DiskTable::get_installed_disks() const {
-  DiskMask installed_disks =
-      select_disks([](const Disk& disk) { return disk.record.disk_id != 0; });
-  const size_t end_index = count_complete_slots() * kShelfCount;
-  for (size_t disk_index = 0; disk_index < end_index; ++disk_index) installed_disks.set(disk_index);
-  return installed_disks;
+  return select_disks([slot_count = count_complete_slots()](const Disk& disk) {
+    return disk.record.disk_id != 0 || disk.address.slot_index < slot_count;
+  });
 }
 
 size_t DiskTable::count_columns(const DiskMask& disks) const {
-  std::array<size_t, kShelfCount> shelf_column_counts{};
+  std::array<size_t, kMaxShelfCount> shelf_column_counts{};
   size_t column_count = 0;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
-    if (disks[disk_index] &&
-        shelf_column_counts[disk_index % kShelfCount]++ < geometry_.columns_per_shelf) {
+    const Disk& disk = *disks_[disk_index];
+    if (disks[disk_index] && disk.role == ShelfRole::kActive &&
+        shelf_column_counts[disk.address.shelf_index]++ < geometry_.columns_per_shelf) {
       ++column_count;
     }
   }
@@ -253,12 +373,12 @@ size_t DiskTable::count_columns(const DiskMask& disks) const {
 }
 
 bool DiskTable::has_write_quorum(const DiskMask& disks) const {
-  return count_columns(disks) >= kShelfMajority * geometry_.columns_per_shelf;
+  return count_columns(disks) >= get_full_data_column_count();
 }
 
 bool DiskTable::can_leave_out(const DiskMask& disks) const {
   return count_columns(get_preferred_disks()) >=
-         count_columns(disks) + (kShelfMajority * geometry_.columns_per_shelf);
+         count_columns(disks) + get_full_data_column_count();
 }
 
 void DiskTable::handle_readability_change(size_t disk_index) {

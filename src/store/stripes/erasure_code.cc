@@ -8,6 +8,8 @@ namespace {
 // The layout of the tables depends on the release of ISA-L and on the CPU. This is its documented
 // buffer size, so a table is only ever passed whole.
 constexpr size_t kMaxTableBytesPerCoefficient = 32;
+// A damaged row of a wide code is tried with thousands of source sets.
+constexpr size_t kMaxDecodeTableCount = 1024;
 
 unsigned char** cast_pointers(std::byte** pointers) {
   return reinterpret_cast<unsigned char**>(pointers);
@@ -54,21 +56,53 @@ void ErasureCode::decode_column(const ColumnPointers& columns, ColumnSet sources
 }
 
 ErasureCode::Matrix& ErasureCode::get_decode_tables(ColumnSet sources, size_t target_column) {
+  if (decode_tables_.size() > kMaxDecodeTableCount) decode_tables_.clear();
   Matrix& tables = decode_tables_[{sources.to_ullong(), target_column}];
-  if (!tables.empty()) return tables;
-  Matrix source_rows;
-  for (size_t column = 0; column < column_count_; ++column) {
-    const auto row = generator_.begin() + (column * data_column_count_);
-    if (sources[column]) source_rows.insert(source_rows.end(), row, row + data_column_count_);
+  if (tables.empty()) {
+    Matrix coefficients = compute_decode_row(sources, target_column);
+    tables = compute_tables(coefficients, data_column_count_);
   }
-  Matrix inverse(source_rows.size());
-  const int result =
-      gf_invert_matrix(source_rows.data(), inverse.data(), static_cast<int>(data_column_count_));
-  PAIRSTORE_CHECK(result == 0);
-  tables = compute_tables(
-      std::span(inverse).subspan(target_column * data_column_count_, data_column_count_),
-      data_column_count_);
   return tables;
+}
+
+// Each parity column in sources gives one equation for the missing data columns, so only a matrix
+// of that size is inverted.
+ErasureCode::Matrix ErasureCode::compute_decode_row(ColumnSet sources, size_t target_column) const {
+  std::vector<size_t> missing_columns;
+  std::vector<size_t> parity_columns;
+  for (size_t column = 0; column < column_count_; ++column) {
+    if (column < data_column_count_ && !sources[column]) missing_columns.push_back(column);
+    if (column >= data_column_count_ && sources[column]) parity_columns.push_back(column);
+  }
+  const size_t size = missing_columns.size();
+  Matrix coefficients(column_count_);
+  if (sources[target_column]) {
+    coefficients[target_column] = 1;
+  } else {
+    Matrix equations;
+    for (const size_t parity_column : parity_columns) {
+      for (const size_t column : missing_columns) {
+        equations.push_back(generator_[(parity_column * data_column_count_) + column]);
+      }
+    }
+    Matrix inverse(equations.size());
+    const int result = gf_invert_matrix(equations.data(), inverse.data(), static_cast<int>(size));
+    PAIRSTORE_CHECK(result == 0);
+    const size_t row = std::ranges::find(missing_columns, target_column) - missing_columns.begin();
+    for (size_t index = 0; index < size; ++index) {
+      const size_t parity_column = parity_columns[index];
+      const unsigned char factor = coefficients[parity_column] = inverse[(row * size) + index];
+      for (size_t column = 0; column < data_column_count_; ++column) {
+        coefficients[column] ^=
+            gf_mul(factor, generator_[(parity_column * data_column_count_) + column]);
+      }
+    }
+  }
+  Matrix source_coefficients;
+  for (size_t column = 0; column < column_count_; ++column) {
+    if (sources[column]) source_coefficients.push_back(coefficients[column]);
+  }
+  return source_coefficients;
 }
 
 }  // namespace pairstore::stripes

@@ -27,6 +27,7 @@ class ErasureCode {
 
   // Returns ISA-L's multiplication tables of the matrix row that maps sources to target_column.
   Matrix& get_decode_tables(ColumnSet sources, size_t target_column);
+  [[nodiscard]] Matrix compute_decode_row(ColumnSet sources, size_t target_column) const;
 
   size_t data_column_count_;
   size_t column_count_;

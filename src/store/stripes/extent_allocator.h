@@ -8,12 +8,9 @@ namespace pairstore::stripes {
 // Tracks the free extents of each disk, and chooses the disks of new segments.
 class ExtentAllocator {
  public:
-  explicit ExtentAllocator(Geometry geometry = {}) : geometry_(geometry) {}
-
-  // New disks are empty. Only installed_disks are chosen and counted.
-  void set_disks(size_t disk_count, const DiskMask& installed_disks);
-  // Adds free extents at the end of each disk.
-  void grow_disks(uint32_t extents_per_disk);
+  // New disks and new extents are free. Only the installed_disks of active shelves are chosen and
+  // counted.
+  void set_disks(const DiskTable& table, const DiskMask& installed_disks);
 
   // Returns up to columns_per_shelf disks with a free extent from each shelf: those in
   // preferred_disks first, and then the emptiest. Neighbors in the result are on different shelves.
@@ -38,16 +35,15 @@ class ExtentAllocator {
  private:
   struct DiskSpace {
     std::vector<bool> is_allocated;
-    size_t free_count;
+    size_t free_count = 0;
   };
 
-  [[nodiscard]] std::vector<size_t> list_free_counts(size_t shelf_index,
+  [[nodiscard]] std::vector<size_t> list_free_counts(std::span<const uint16_t> disk_indexes,
                                                      const DiskMask& counted_disks) const;
-  [[nodiscard]] size_t count_shelf_segments(std::vector<size_t> free_counts) const;
 
-  Geometry geometry_;
+  size_t columns_per_shelf_ = 0;
   std::vector<DiskSpace> disks_;
-  DiskMask installed_disks_;
+  std::vector<std::vector<uint16_t>> shelves_;  // The disks that are chosen and counted.
 };
 
 }  // namespace pairstore::stripes

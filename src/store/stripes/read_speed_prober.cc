@@ -16,7 +16,10 @@ constexpr Duration kReadInterval = std::chrono::milliseconds(500);
 constexpr Duration kReadTimeTolerance = std::chrono::milliseconds(20);
 
 Task<std::optional<Duration>> measure_disk(Disk& disk) {
-  if (!disk.is_in_service() || disk.speed == DiskSpeed::kSlow) co_return std::nullopt;
+  if (!disk.is_in_service() || disk.speed == DiskSpeed::kSlow ||
+      disk.speed == DiskSpeed::kExcluded) {
+    co_return std::nullopt;
+  }
   Completion<std::optional<Duration>> completion;
   disk.queue.measure_read_time(completion.make_callback());
   co_return co_await completion;
@@ -56,15 +59,15 @@ Task<> ReadSpeedProber::run_survey() {
 // One disk of each shelf at a time, because a shelf's disks may share a device.
 Task<ReadSpeedProber::ReadTimes> ReadSpeedProber::measure_disks() {
   ReadTimes times;
-  for (size_t first_index = 0; first_index < disks_.get_disk_count(); first_index += kShelfCount) {
-    std::vector<Task<std::optional<Duration>>> reads;
-    reads.reserve(kShelfCount);
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-      reads.push_back(measure_disk(disks_.get_disk(first_index + shelf_index)));
+  for (size_t slot_index = 0; slot_index < disks_.get_slot_count(); ++slot_index) {
+    std::vector<std::pair<size_t, Task<std::optional<Duration>>>> reads;
+    for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+      Disk& disk = disks_.get_disk(index);
+      if (disk.address.slot_index == slot_index) reads.emplace_back(index, measure_disk(disk));
     }
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-      const std::optional<Duration> time = co_await reads[shelf_index];
-      times[first_index + shelf_index] = time;
+    for (const auto& read : reads) {
+      const std::optional<Duration> time = co_await read.second;
+      times[read.first] = time;
     }
     // A lossy link is fast directly after a retransmission. Also, a slow read can make its disk
     // count as stalled until shortly after the answer.

@@ -1,7 +1,6 @@
 #include "store/stripes/rebuilder.h"
 
 #include "base/test_hooks.h"
-#include "store/stripes/pacer.h"
 #include "store/stripes/stripe_scan.h"
 
 namespace pairstore::stripes {
@@ -24,12 +23,25 @@ uint32_t find_first_missing_row(const Segment& segment) {
   return row;
 }
 
+uint64_t get_missing_bytes(const Segment& segment) {
+  return segment.get_data_bytes(segment.row_count - find_first_missing_row(segment));
+}
+
+// Returns how many more columns the segment's last row can lose. It is negative if that is lost.
+int count_spare_columns(const Segment& segment) {
+  const ColumnSet complete_columns = segment.select_columns([&](size_t column) {
+    return segment.disks[column]->provides_redundancy() &&
+           segment.columns[column].valid_row_count == segment.row_count;
+  });
+  return static_cast<int>(complete_columns.count()) - static_cast<int>(segment.data_column_count);
+}
+
 }  // namespace
 
 uint64_t Rebuilder::get_remaining_bytes() const {
   uint64_t total_bytes = 0;
   for (const auto& [segment_id, segment] : table_.get_segments()) {
-    total_bytes += segment->get_data_bytes(segment->row_count - find_first_missing_row(*segment));
+    total_bytes += get_missing_bytes(*segment);
   }
   return total_bytes;
 }
@@ -40,13 +52,15 @@ Task<> Rebuilder::run_rebuilds() {
     record_probe("stripes.rebuild_started");
     environment_.logger.log_info("rebuilding the redundancy of {} bytes", get_remaining_bytes());
     const TimePoint start_time = environment_.runtime.get_time();
-    Pacer pacer(environment_, environment_.pool.get_settings().rebuild.bytes_per_second);
+    const uint64_t configured_rate = environment_.pool.get_settings().rebuild.bytes_per_second;
+    Pacer& pacer = pacer_.emplace(environment_, configured_rate);
     for (Duration retry_delay = kRebuildRetryDelay;;) {
       const uint64_t previous_bytes = completed_bytes_;
-      SegmentId next_id = 0;
+      may_relocate_ = is_worth_relocating(get_remaining_bytes(), configured_rate);
+      std::vector<SegmentId> pending_ids = list_pending_segments();
       std::array<Task<>, kConcurrentSegmentCount> tasks;
       for (Task<>& task : tasks) {
-        task = rebuild_segments(next_id, pacer);
+        task = rebuild_segments(pending_ids, pacer);
         // A step is charged after it ends, so each task is one step ahead of the limit.
         co_await pacer.charge_bytes(kMaxStripeCellCount * kBlockSize);
       }
@@ -61,15 +75,47 @@ Task<> Rebuilder::run_rebuilds() {
     environment_.logger.log_info("rebuilt the redundancy of {} bytes in {:.1f} s", completed_bytes_,
                                  to_seconds(environment_.runtime.get_time() - start_time));
     completed_bytes_ = 0;
+    pacer_.reset();
     read_error_deadlines_.clear();
     environment_.request_checkpoint();
   }
 }
 
-Task<> Rebuilder::rebuild_segments(SegmentId& next_id, Pacer& pacer) {
-  while (const SegmentPointer segment = table_.find_next_segment(next_id)) {
-    next_id = segment->id + 1;
+std::vector<SegmentId> Rebuilder::list_pending_segments() const {
+  std::vector<std::tuple<int, bool, SegmentId>> candidates;
+  for (const auto& [segment_id, segment] : table_.get_segments()) {
+    if (get_missing_bytes(*segment) == 0) continue;
+    // Garbage collection then moves the sparse segments while the others are rebuilt.
+    candidates.emplace_back(count_spare_columns(*segment), !find_relocation_cost(*segment),
+                            segment_id);
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::vector<SegmentId> segment_ids;
+  segment_ids.reserve(candidates.size());
+  for (const auto& candidate : candidates) segment_ids.push_back(std::get<SegmentId>(candidate));
+  return segment_ids;
+}
+
+std::optional<uint64_t> Rebuilder::find_relocation_cost(const Segment& segment) const {
+  return may_relocate_ ? table_.find_relocation_cost(segment, get_missing_bytes(segment))
+                       : std::nullopt;
+}
+
+Task<> Rebuilder::rebuild_segments(std::vector<SegmentId>& pending_ids, Pacer& pacer) {
+  while (!pending_ids.empty()) {
+    const auto entry = table_.get_segments().find(pending_ids.back());
+    pending_ids.pop_back();
+    if (entry == table_.get_segments().end()) continue;
+    const SegmentPointer segment = entry->second;
+    if (const std::optional<uint64_t> live_bytes = find_relocation_cost(*segment)) {
+      record_probe("stripes.rebuild_relocates");
+      segment->is_relocation_requested = true;
+      environment_.request_checkpoint();
+      co_await pacer.charge_bytes(*live_bytes);
+      continue;
+    }
     co_await rebuild_segment(segment, pacer);
+    if (get_missing_bytes(*segment) == 0) segment->is_relocation_requested = false;
   }
 }
 
@@ -104,7 +150,7 @@ Task<> Rebuilder::handle_read_errors(SegmentPointer segment, uint32_t first_row,
 Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
   while (!segment->is_deleted && find_first_missing_row(*segment) < segment->row_count) {
     const uint32_t first_row = find_first_missing_row(*segment);
-    StripeScan scan(environment_.runtime, segment, first_row);
+    StripeScan scan(environment_.runtime, segment, first_row, &pacer);
     co_await scan.verify_rows(StripeScan::Sources::kFastOrInvalid);
     record_probe("stripes.rebuild_rows_decoded");
     const uint64_t size_bytes = segment->get_data_bytes(scan.get_end_row() - first_row);

@@ -1,15 +1,17 @@
 #pragma once
 
 #include "runtime/condition.h"
+#include "store/stripes/pacer.h"
 #include "store/stripes/segment_table.h"
 
 namespace pairstore::stripes {
 
-class Pacer;
 class StripeScan;
 
 // Restores the missing rows of every column that is on a usable disk, in place. A row becomes valid
 // only once its cell is written and synced, however long read errors prevent that.
+// The segments with the least redundancy go first. Those that are mostly garbage are offered to
+// garbage collection, and rebuilt in place only if they are still there at the end.
 class Rebuilder {
  public:
   Rebuilder(StoreEnvironment& environment, SegmentTable& table)
@@ -22,11 +24,19 @@ class Rebuilder {
   // Both count data bytes of the current rebuild.
   [[nodiscard]] uint64_t get_completed_bytes() const { return completed_bytes_; }
   [[nodiscard]] uint64_t get_remaining_bytes() const;
+  // In bytes per second, or 0.
+  [[nodiscard]] uint64_t get_rate_limit() const {
+    return pacer_ ? pacer_->get_bytes_per_second() : 0;
+  }
 
  private:
   Task<> run_rebuilds();
-  // Takes segments from next_id on, which it shares with concurrent calls.
-  Task<> rebuild_segments(SegmentId& next_id, Pacer& pacer);
+  // Returns the segments with missing rows, the most urgent one last.
+  [[nodiscard]] std::vector<SegmentId> list_pending_segments() const;
+  // Returns the segment's live bytes if moving those is cheaper than rebuilding it in place.
+  [[nodiscard]] std::optional<uint64_t> find_relocation_cost(const Segment& segment) const;
+  // Takes segments from the end of pending_ids, which it shares with concurrent calls.
+  Task<> rebuild_segments(std::vector<SegmentId>& pending_ids, Pacer& pacer);
   // Returns early if a disk fails.
   Task<> rebuild_segment(SegmentPointer segment, Pacer& pacer);
   // Read errors block the scan at first_row. Once they have lasted kReadErrorTimeout, reports the
@@ -36,6 +46,8 @@ class Rebuilder {
 
   StoreEnvironment& environment_;
   SegmentTable& table_;
+  std::optional<Pacer> pacer_;  // Of the current rebuild.
+  bool may_relocate_ = false;   // In the current pass over the segments.
   Condition work_added_;
   uint64_t completed_bytes_ = 0;
   // Of the segments that read errors block. TimePoint::max() once the deadline has been handled.

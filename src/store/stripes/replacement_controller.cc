@@ -32,6 +32,11 @@ bool ReplacementController::can_rebuild_together(const DiskMask& candidates) con
          disks_.has_write_quorum(disks_.select_disks(&Disk::is_intact));
 }
 
+bool ReplacementController::can_replace(size_t disk_index) const {
+  return !is_required(disk_index) && can_rebuild_together(select_candidates().set(disk_index)) &&
+         disks_.has_write_quorum(disks_.select_disks(&Disk::is_intact).reset(disk_index));
+}
+
 DiskMask ReplacementController::select_candidates() const {
   return disks_.select_disks([](const Disk& disk) {
     return disk.needs_rebuild() &&
@@ -66,8 +71,8 @@ void ReplacementController::start_safe_rebuilds() {
       // A new disk ID makes every owner, now or later, rebuild the disk.
       record_probe("stripes.disk_reinstalled");
       reinstalled_disks_.set(index);
-      environment_.disks.reinstall_disk(get_disk_address(index),
-                                        table_.get_geometry().get_disk_size());
+      environment_.disks.reinstall_disk(disks_.get_disk(index).address,
+                                        disks_.get_required_size(index));
     }
   }
   if (disks_.get_generation() != previous_generation) on_invalidation_();

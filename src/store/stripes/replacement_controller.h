@@ -22,6 +22,8 @@ class ReplacementController {
   Status accept_replacement(size_t disk_index, bool accepts_data_loss);
   // True if some data is not readable from the other disks.
   [[nodiscard]] bool is_required(size_t disk_index) const;
+  // True if an empty disk in its slot would be rebuilt without an operator.
+  [[nodiscard]] bool can_replace(size_t disk_index) const;
 
  private:
   [[nodiscard]] DiskMask select_candidates() const;

@@ -1,9 +1,26 @@
 #include "store/stripes/row_buffer.h"
 
+#include "store/stripes/pacer.h"
+
 namespace pairstore::stripes {
 namespace {
 
 constexpr uint8_t kMaxIoErrorCount = 5;
+
+// Calls is_match for each way to remove columns below end_column until subset_size remain, and
+// returns whether one call succeeded. Those without the lowest columns come first.
+bool find_column_subset(ColumnSet columns, size_t subset_size,
+                        absl::FunctionRef<bool(ColumnSet)> is_match,
+                        size_t end_column = kMaxColumnCount) {
+  if (columns.count() <= subset_size) return columns.count() == subset_size && is_match(columns);
+  for (size_t column = 0; column < end_column; ++column) {
+    if (columns[column] &&
+        find_column_subset(ColumnSet(columns).reset(column), subset_size, is_match, column)) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -35,18 +52,25 @@ uint32_t RowBuffer::get_trusted_row_count(size_t column) const {
   return segment_->columns[column].valid_row_count;
 }
 
+uint32_t RowBuffer::get_max_transfer_row_count() const {
+  const uint64_t size = pacer_ != nullptr ? pacer_->get_max_transfer_size() : 0;
+  return size == 0 ? UINT32_MAX : static_cast<uint32_t>(divide_rounding_up(size, kBlockSize));
+}
+
 // A rebuild can make rows valid while their earlier contents are being read.
 void RowBuffer::start_read(size_t column, uint32_t first_row, uint32_t end_row) {
   ++column_reads_[column].pending_count;
-  const size_t size = (end_row - first_row) * kBlockSize;
+  const uint32_t next_row = first_row + std::min(end_row - first_row, get_max_transfer_row_count());
+  const size_t size = (next_row - first_row) * kBlockSize;
   segment_->disks[column]->queue.read(
       segment_->get_disk_offset(column, first_row), size,
-      [self = self_, column, first_row, size,
+      [self = self_, column, first_row, next_row, end_row, size,
        trusted_row_count = get_trusted_row_count(column)](const Result<ByteSpan>& result) {
         if (*self == nullptr) return;
         if (result) {
           PAIRSTORE_CHECK(result->size() == size);
           (*self)->store_cells(column, first_row, *result, trusted_row_count);
+          if (next_row < end_row) (*self)->start_read(column, next_row, end_row);
         } else if (result.error().code == ErrorCode::kIoError) {
           (*self)->column_reads_[column].has_io_error = true;
         }
@@ -159,13 +183,13 @@ RowBuffer::CellState RowBuffer::decode_cell(size_t column, uint32_t row, ColumnS
                                             CellVerifier is_correct) {
   const ColumnPointers cells = get_row(row);
   std::array<std::byte, kBlockSize> candidate;
-  const uint64_t mask = sources.reset(column).to_ullong();
-  for (uint64_t subset = mask; subset != 0; subset = (subset - 1) & mask) {
-    if (ColumnSet(subset).count() != segment_->data_column_count) continue;
+  const auto try_sources = [&](ColumnSet subset) {
     segment_->code->decode_column(cells, subset, column, candidate);
-    if (is_correct(candidate)) return set_cell(column, row, candidate);
-  }
-  return CellState::kLost;
+    return is_correct(candidate);
+  };
+  return find_column_subset(sources.reset(column), segment_->data_column_count, try_sources)
+             ? set_cell(column, row, candidate)
+             : CellState::kLost;
 }
 
 RowBuffer::CellState RowBuffer::recover_cell(size_t column, uint32_t row, CellVerifier is_correct) {

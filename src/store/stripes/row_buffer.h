@@ -8,6 +8,8 @@
 
 namespace pairstore::stripes {
 
+class Pacer;
+
 using CellVerifier = absl::FunctionRef<bool(ByteSpan cell)>;
 
 // Consecutive rows of a segment, read column by column, in which cells can be reconstructed. Row
@@ -28,6 +30,10 @@ class RowBuffer {
     kLost,
   };
 
+  // A column is then read in consecutive transfers, each of the size that pacer allows at its
+  // start.
+  void set_pacer(const Pacer* pacer) { pacer_ = pacer; }
+  [[nodiscard]] uint32_t get_max_transfer_row_count() const;
   // Skips columns that are loaded, pending or unreadable. After an I/O error, a column is read
   // cell by cell, so that a bad sector affects only its row.
   void start_reads(ColumnSet columns);
@@ -94,6 +100,7 @@ class RowBuffer {
   SegmentPointer segment_;
   uint32_t first_row_;
   uint32_t end_row_;
+  const Pacer* pacer_ = nullptr;
   absl::FixedArray<std::byte, 0> cells_;  // Uninitialized until loaded or reconstructed.
   std::vector<RowState> row_states_;
   ColumnSet loaded_columns_;

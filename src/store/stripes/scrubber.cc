@@ -1,7 +1,6 @@
 #include "store/stripes/scrubber.h"
 
 #include "base/test_hooks.h"
-#include "store/stripes/pacer.h"
 #include "store/stripes/stripe_scan.h"
 
 namespace pairstore::stripes {
@@ -10,6 +9,10 @@ namespace {
 constexpr Duration kWaitingTimeUnit = std::chrono::milliseconds(100);
 constexpr int kCheckpointsPerInterval = 16;
 constexpr Duration kMinCheckpointPeriod = std::chrono::seconds(1);
+constexpr Duration kRelocationPollInterval = std::chrono::milliseconds(2);
+// A relocation gets kMinRelocationTimeout, and the time of its live bytes at kMinRelocationRate.
+constexpr Duration kMinRelocationTimeout = std::chrono::seconds(5);
+constexpr uint64_t kMinRelocationRate = 4 * kMiB;
 
 // Repeats a scrub step that could not verify or repair a disk, so that a reconnection leaves no
 // damage behind. A disk that stays away for timeout delays no further step.
@@ -85,7 +88,9 @@ Task<> Scrubber::run_scrubs() {
       co_await sleep_for(environment_.runtime, interval - waiting_time);
       reset_position();
     }
-    co_await scrub_segments();
+    co_await scrub_segments(
+        pacer_.emplace(environment_, environment_.pool.get_settings().scrub.bytes_per_second));
+    pacer_.reset();
     record_probe("stripes.scrub_finished");
     if (record_.lost_row_count > 0) {
       environment_.logger.log_error(
@@ -99,9 +104,23 @@ Task<> Scrubber::run_scrubs() {
   }
 }
 
-Task<> Scrubber::scrub_segments() {
+Task<bool> Scrubber::relocate_segment(SegmentPointer segment, uint64_t live_bytes) {
+  record_probe("stripes.scrub_relocates");
+  segment->is_relocation_requested = true;
+  environment_.request_checkpoint();
+  const TimePoint deadline = environment_.runtime.get_time() + kMinRelocationTimeout +
+                             divide_by_rate(live_bytes, kMinRelocationRate);
+  while (!segment->is_deleted && environment_.runtime.get_time() < deadline) {
+    co_await sleep_for(environment_.runtime, kRelocationPollInterval);
+  }
+  segment->is_relocation_requested = false;
+  co_return segment->is_deleted;
+}
+
+Task<> Scrubber::scrub_segments(Pacer& pacer) {
   last_segment_id_ = table_.get_segments().empty() ? 0 : table_.get_segments().rbegin()->first;
-  Pacer pacer(environment_, environment_.pool.get_settings().scrub.bytes_per_second);
+  bool may_relocate = is_worth_relocating(get_total_bytes(),
+                                          environment_.pool.get_settings().scrub.bytes_per_second);
   const Settings::Detection& detection = environment_.pool.get_settings().detection;
   RetryPolicy retry_policy(environment_.runtime, detection.shelf_timeout);
   while (true) {
@@ -113,7 +132,17 @@ Task<> Scrubber::scrub_segments() {
       record_.next_row = 0;
       continue;
     }
-    StripeScan scan(environment_.runtime, segment, first_row);
+    const std::optional<uint64_t> live_bytes =
+        may_relocate && first_row == 0
+            ? table_.find_relocation_cost(*segment, segment->get_data_bytes(segment->row_count))
+            : std::nullopt;
+    if (live_bytes) {
+      // Whatever blocks one relocation would probably delay each later one too.
+      may_relocate = co_await relocate_segment(segment, *live_bytes);
+      co_await pacer.charge_bytes(*live_bytes);
+      continue;
+    }
+    StripeScan scan(environment_.runtime, segment, first_row, &pacer);
     co_await scan.verify_rows();
     const ColumnSet repaired_columns = co_await scan.repair_columns();
     if (retry_policy.should_repeat_step(*segment, repaired_columns)) {

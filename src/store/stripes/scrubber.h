@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/condition.h"
+#include "store/stripes/pacer.h"
 #include "store/stripes/segment_table.h"
 
 namespace pairstore::stripes {
@@ -16,7 +17,8 @@ struct ScrubRecord {
 };
 static_assert(FixedLayout<ScrubRecord> && sizeof(ScrubRecord) == 32);
 
-// Periodically verifies all data and parity, and repairs what is damaged.
+// Periodically verifies all data and parity, and repairs what is damaged. A segment that is mostly
+// garbage is relocated instead, which verifies its live blocks and gives them new parity.
 class Scrubber {
  public:
   Scrubber(StoreEnvironment& environment, const SegmentTable& table)
@@ -31,13 +33,19 @@ class Scrubber {
   // Both count data bytes of the current scrub.
   [[nodiscard]] uint64_t get_completed_bytes() const;
   [[nodiscard]] uint64_t get_total_bytes() const;
+  // In bytes per second, or 0.
+  [[nodiscard]] uint64_t get_rate_limit() const {
+    return pacer_ ? pacer_->get_bytes_per_second() : 0;
+  }
 
  private:
   void reset_position();
   Task<> run_scrubs();
   // An idle pool writes no checkpoint, so a takeover would lose the progress or the waiting time.
   Task<> request_checkpoints();
-  Task<> scrub_segments();
+  Task<> scrub_segments(Pacer& pacer);
+  // Returns false if garbage collection has not removed the segment in time.
+  Task<bool> relocate_segment(SegmentPointer segment, uint64_t live_bytes);
 
   StoreEnvironment& environment_;
   const SegmentTable& table_;
@@ -45,6 +53,7 @@ class Scrubber {
   // A scrub leaves out segments that were created after it started, or it might never end.
   SegmentId last_segment_id_ = 0;
   std::optional<TimePoint> wait_start_time_;  // Between scrubs. It includes earlier owners' waits.
+  std::optional<Pacer> pacer_;                // Of the current scrub.
   Task<> task_;
   Task<> checkpoint_task_;
 };

@@ -23,6 +23,8 @@ struct Segment : SegmentDescriptor {
   DiskMask preferred_disks;  // At the same time.
   // Background I/O keeps a deleted segment alive, but must not write to it.
   bool is_deleted = false;
+  // A rebuild or scrub leaves the segment to garbage collection for now.
+  bool is_relocation_requested = false;
   // By column: the highest valid_row_count that an invalidation has reset.
   std::array<uint32_t, kMaxColumnCount> invalidated_row_counts{};
 
@@ -44,6 +46,16 @@ struct Segment : SegmentDescriptor {
 
   [[nodiscard]] bool is_column_written(size_t column) const {
     return writable_disks[columns[column].disk_index];
+  }
+
+  [[nodiscard]] bool has_failed_disk() const {
+    return std::ranges::any_of(std::span(disks).first(column_count),
+                               [](const Disk* disk) { return disk->record.is_failed != 0; });
+  }
+
+  [[nodiscard]] bool has_draining_disk() const {
+    return std::ranges::any_of(std::span(disks).first(column_count),
+                               [](const Disk* disk) { return disk->role != ShelfRole::kActive; });
   }
 
   template <std::predicate<size_t> Predicate>

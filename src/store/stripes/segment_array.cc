@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/test_hooks.h"
-#include "config/topology.h"
 #include "protocol/disks.pb.h"
 #include "store/stripes/array_replica.h"
 #include "store/stripes/array_state.h"
@@ -12,7 +11,9 @@
 #include "store/stripes/rebuilder.h"
 #include "store/stripes/replacement_controller.h"
 #include "store/stripes/scrubber.h"
+#include "store/stripes/shelf_changes.h"
 #include "store/stripes/slow_disk_prober.h"
+#include "store/stripes/spare_requester.h"
 #include "store/stripes/stripe_writer.h"
 
 namespace pairstore {
@@ -21,7 +22,8 @@ namespace {
 
 Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolConfig& pool) {
   if (geometry.columns_per_shelf == 0 || geometry.columns_per_shelf > kMaxColumnsPerShelf ||
-      disk_count < geometry.columns_per_shelf * kShelfCount || disk_count > kMaxDiskCount) {
+      disk_count < geometry.columns_per_shelf * kQuorumShelfCount ||
+      pool.data_disks_per_shelf > kMaxDataDisksPerShelf) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pool {} has {} data disks; set data_disks_per_shelf to between 1 and {}",
                       pool.name, disk_count, kMaxDataDisksPerShelf);
@@ -43,13 +45,16 @@ proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
   if (disk.is_too_small) return proto::DISK_HEALTH_UNAVAILABLE;
   if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
   if (disk.queue.is_unreadable()) return proto::DISK_HEALTH_UNREADABLE;
-  if (disk.speed == DiskSpeed::kStalled) return proto::DISK_HEALTH_STALLED;
+  if (disk.speed == DiskSpeed::kStalled || disk.speed == DiskSpeed::kExcluded) {
+    return proto::DISK_HEALTH_STALLED;
+  }
   return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
 }
 
 // What a checkpoint records of a disk.
 struct DiskCheckpoint {
   DiskRecord record;
+  ShelfRole role = ShelfRole::kRetired;
   uint64_t rebuilt_bytes = 0;
 };
 
@@ -62,7 +67,9 @@ class ErasureCodedSegmentArray final : public SegmentArray {
                 .on_tick = std::bind_front(&DiskSpeedMonitor::handle_tick, &speed_monitor_),
                 .on_answer = std::bind_front(&DiskSpeedMonitor::handle_answer, &speed_monitor_)}),
         table_(disks_),
-        speed_monitor_(environment, disks_, table_, [this] { handle_disk_change(); }),
+        speed_monitor_(environment, disks_, table_,
+                       std::bind_front(&StripeWriter::is_writing_to, &writer_),
+                       [this] { handle_disk_change(); }),
         prober_(environment, disks_, table_, [this] { handle_disk_change(); }),
         read_prober_(environment.runtime, disks_, table_,
                      std::bind_front(&DiskSpeedMonitor::handle_slow_disks, &speed_monitor_)),
@@ -73,31 +80,41 @@ class ErasureCodedSegmentArray final : public SegmentArray {
                 environment.should_cancel_waiting_reads),
         rebuilder_(environment, table_),
         scrubber_(environment, table_),
-        replacements_(environment, disks_, table_, [this] { handle_disk_change(); }) {}
+        replacements_(environment, disks_, table_, [this] { handle_disk_change(); }),
+        spare_requester_(environment, disks_, replacements_) {}
 
   std::string encode_state() override {
     ArrayState state{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
     for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
-      state.disks.push_back(disks_.get_disk(disk_index).record);
-      written_disks_[disk_index].record = state.disks.back();
+      const Disk& disk = disks_.get_disk(disk_index);
+      state.disks.push_back(
+          {disk.record, disk.address, disk.role, disk.last_size_bytes, disk.extent_count});
+      written_disks_[disk_index].record = disk.record;
+      written_disks_[disk_index].role = disk.role;
     }
     return encode_array_state(state);
   }
 
   Status restore_state(const std::string& encoded) override {
-    const PoolConfig& pool = environment_.pool.get_pool();
-    const Result<ArrayState> state = encoded.empty() ? ArrayState{.geometry = choose_geometry(pool)}
-                                                     : decode_array_state(encoded);
+    const PoolLocator& pool = environment_.pool;
+    const Result<ArrayState> state =
+        encoded.empty()
+            ? ArrayState{.geometry = choose_geometry(pool.get_pool(), pool.get_shelf_count())}
+            : decode_array_state(encoded);
     if (!state) return forward_error(state);
-    const size_t disk_count =
-        std::max(state->disks.size(), pool.data_disks_per_shelf * kShelfCount);
-    if (Status status = check_geometry(state->geometry, disk_count, pool); !status) return status;
+    const size_t disk_count = encoded.empty()
+                                  ? pool.get_pool().data_disks_per_shelf * pool.get_shelf_count()
+                                  : state->disks.size();
+    if (Status status = check_geometry(state->geometry, disk_count, pool.get_pool()); !status)
+      return status;
+    if (Status status = check_shelves_listed(*state, pool); !status) return status;
     stored_disk_count_ = state->disks.size();
-    disks_.restore_records(state->disks, state->geometry);
+    disks_.restore_disks(state->disks, state->geometry);
     for (size_t disk_index = 0; disk_index < state->disks.size(); ++disk_index) {
-      committed_disks_[disk_index].record = state->disks[disk_index];
+      committed_disks_[disk_index] = {state->disks[disk_index].record,
+                                      state->disks[disk_index].role};
     }
-    table_.set_geometry(state->geometry);
+    allows_unequal_disks_ = disks_.has_unequal_disks();
     scrubber_.restore_record(state->scrub);
     handle_disk_state_change();
     return {};
@@ -119,16 +136,22 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     return table_.restore_segment(segment_id, descriptor);
   }
 
+  void set_live_block_counter(LiveBlockCounter count_live_blocks) override {
+    table_.set_live_block_counter(std::move(count_live_blocks));
+  }
+
   void finish_restore() override {
     if (environment_.is_read_only) return;
     rebuilder_.start_task();
     scrubber_.start_task();
     prober_.start_task();
     read_prober_.start_task();
+    spare_requester_.start_task();
     if (!table_.get_segments().empty()) first_probes_ = send_first_probes();
     is_restored_ = true;
     replacements_.handle_restore();
     request_relocation();
+    retire_drained_shelves();
   }
 
   Task<> begin_checkpoint() override {
@@ -139,10 +162,18 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     }
   }
 
-  void set_priority(double priority) override { writer_.set_priority(priority); }
+  void set_priority(double priority) override {
+    writer_.set_priority(priority);
+    speed_monitor_.start_checkpoint(/*is_urgent=*/priority >= 1);
+  }
   void defer_writes(Duration duration) override { writer_.defer_writes(duration); }
 
+  void allow_unequal_disks() override {
+    if (!std::exchange(allows_unequal_disks_, true)) grow_disks();
+  }
+
   void select_allocation_slots(uint64_t live_bytes) override {
+    live_bytes_ = live_bytes;
     // The margin keeps a pool that is merely full from counting as overcommitted.
     table_.select_allocation_slots(live_bytes - (live_bytes / 8) > get_max_capacity_bytes());
   }
@@ -151,13 +182,12 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     const size_t disk_count = table_.get_min_shelf_disk_count();
     const bool can_omit_disks = disk_count < table_.count_allocation_slots();
     // This spends the parity reserve: degraded segments would not survive the loss of a shelf.
-    // It also spends the part of the default size that only makes garbage collection cheaper,
-    // which leaves 1.2 times data_bytes and the free segments.
+    // It also spends the part of the default size that only makes garbage collection cheaper.
     const uint64_t data_bytes =
         std::min(used_bytes.value_or(0), environment_.pool.get_pool().capacity_bytes);
     const bool has_space =
-        used_bytes && get_default_data_disk_size(data_bytes - (data_bytes / 8), disk_count) <=
-                          get_nominal_disk_size();
+        used_bytes &&
+        get_shape(disk_count, disks_.get_usable_disks()).can_hold_at_full_width(data_bytes);
     table_.set_degraded_allocation(can_omit_disks && !has_space);
     return can_omit_disks && has_space;
   }
@@ -212,6 +242,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   void delete_segment(SegmentId segment_id) override {
     writer_.finish_stripe(segment_id);
     table_.delete_segment(segment_id);
+    retire_drained_shelves();
   }
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) override {
@@ -241,8 +272,9 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   ArrayLayout get_layout() const override {
     ArrayLayout layout{.rows_per_extent = table_.get_geometry().rows_per_extent,
-                       .disk_count = disks_.get_disk_count(),
+
                        .usable_disks = disks_.get_usable_disks()};
+    for (const auto& disk : disks_.get_disks()) layout.disk_addresses.push_back(disk->address);
     layout.segments.reserve(table_.get_segments().size());
     for (const auto& [segment_id, segment] : table_.get_segments()) {
       layout.segments.emplace_back(segment_id, *segment);
@@ -271,42 +303,34 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   uint64_t get_degraded_bytes() const override { return table_.get_degraded_bytes(); }
 
   bool has_parity_reserve() const override {
-    return can_hold_with_parity(environment_.pool.get_pool().capacity_bytes,
-                                disks_.count_complete_slots());
+    return get_shape().can_hold_with_parity(environment_.pool.get_pool().capacity_bytes);
   }
 
   uint64_t get_max_capacity_bytes() const override {
     if (disks_.get_disk_count() == 0) return UINT64_MAX;  // The state is not restored yet.
-    const Geometry geometry = table_.get_geometry();
-    // Includes the remainder that the division into extents leaves unused.
-    const uint64_t disk_size =
-        (geometry.extents_per_disk + uint64_t{1}) * (geometry.rows_per_extent + 1) * kBlockSize;
-    const size_t slot_count = disks_.count_complete_slots();
-    const auto block_counts =
-        std::views::iota(uint64_t{1}, disks_.get_disk_count() * (disk_size / kBlockSize));
-    const auto end = std::ranges::partition_point(block_counts, [&](uint64_t block_count) {
-      return get_default_data_disk_size(block_count * kBlockSize, slot_count) <= disk_size;
-    });
-    return static_cast<uint64_t>(end - block_counts.begin()) * kBlockSize;
+    return get_shape().get_max_capacity_bytes();
   }
 
   proto::RedundancyStatus get_redundancy_status() const override {
     proto::RedundancyStatus status;
     status.set_lacks_parity_reserve(!has_parity_reserve());
-    status.set_data_column_count(kShelfMajority * table_.get_geometry().columns_per_shelf);
+    status.set_data_column_count(disks_.get_full_data_column_count());
     status.set_parity_column_count(table_.get_geometry().columns_per_shelf);
     if (get_degraded_bytes() > 0) {
       status.set_unprotected_bytes(table_.count_unprotected_bytes());
       status.set_required_shelf_mask(table_.find_required_shelves().to_ulong());
     }
     add_disk_statuses(status);
+    add_shelf_status(status);
     if (const uint64_t remaining_bytes = rebuilder_.get_remaining_bytes(); remaining_bytes > 0) {
       status.mutable_rebuild()->set_completed_bytes(rebuilder_.get_completed_bytes());
       status.mutable_rebuild()->set_total_bytes(rebuilder_.get_completed_bytes() + remaining_bytes);
+      status.mutable_rebuild()->set_max_bytes_per_second(rebuilder_.get_rate_limit());
     }
     if (scrubber_.is_running()) {
       status.mutable_scrub()->set_completed_bytes(scrubber_.get_completed_bytes());
       status.mutable_scrub()->set_total_bytes(scrubber_.get_total_bytes());
+      status.mutable_scrub()->set_max_bytes_per_second(scrubber_.get_rate_limit());
     }
     status.set_completed_scrub_count(scrubber_.get_record().completed_count);
     status.set_lost_row_count(scrubber_.get_record().previous_lost_row_count);
@@ -314,8 +338,9 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   Status fail_disk(DiskAddress address) override {
-    if (Status status = check_address(address); !status) return status;
-    const size_t disk_index = get_disk_index(address);
+    const Result<size_t> found_index = find_disk_index(address);
+    if (!found_index) return forward_error(found_index);
+    const size_t disk_index = *found_index;
     Disk& disk = disks_.get_disk(disk_index);
     if (disk.record.is_failed != 0) return {};
     if (!disks_.has_write_quorum(disks_.get_usable_disks().reset(disk_index)) ||
@@ -335,8 +360,28 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   Status accept_replacement(DiskAddress address, bool accepts_data_loss) override {
-    if (Status status = check_address(address); !status) return status;
-    return replacements_.accept_replacement(get_disk_index(address), accepts_data_loss);
+    const Result<size_t> disk_index = find_disk_index(address);
+    if (!disk_index) return forward_error(disk_index);
+    return replacements_.accept_replacement(*disk_index, accepts_data_loss);
+  }
+
+  Status add_shelf(size_t shelf_index) override {
+    const Status status = check_shelf_addition(environment_, disks_, get_shape(), shelf_index);
+    if (status) change_shelf_role(shelf_index, ShelfRole::kActive, "is added");
+    return status;
+  }
+
+  Status retire_shelf(size_t shelf_index) override {
+    // A full pool holds slightly more than its capacity, and one whose capacity was lowered far
+    // more.
+    const uint64_t data_bytes =
+        std::max(environment_.pool.get_pool().capacity_bytes, live_bytes_ - (live_bytes_ / 8));
+    const Status status =
+        check_shelf_retirement(environment_, disks_, get_shape(), shelf_index, data_bytes);
+    if (!status || disks_.get_shelf_role(shelf_index) == ShelfRole::kRetired) return status;
+    change_shelf_role(shelf_index, ShelfRole::kDraining, "is being drained");
+    retire_drained_shelves();
+    return {};
   }
 
   void start_scrub() override {
@@ -348,31 +393,50 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   // Returns the data columns of a metadata segment, where other segments have data_column_count.
   [[nodiscard]] uint32_t limit_metadata_columns(uint32_t data_column_count,
                                                 SegmentWidth width) const {
-    const uint32_t columns_per_shelf = table_.get_geometry().columns_per_shelf;
-    const uint32_t min_count = width == SegmentWidth::kAvailableDisks
-                                   ? columns_per_shelf
-                                   : (kShelfMajority * columns_per_shelf) - 1;
+    const uint32_t min_count =
+        disks_.get_full_data_column_count() -
+        (width == SegmentWidth::kAvailableDisks ? table_.get_geometry().columns_per_shelf : 1);
     return data_column_count -
            (has_extra_metadata_parity_ && data_column_count > min_count ? 1 : 0);
   }
 
-  // The last extent, which does not fit, counts too.
-  [[nodiscard]] uint64_t get_nominal_disk_size() const {
-    const Geometry geometry = table_.get_geometry();
-    return geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
-  }
-
-  [[nodiscard]] bool can_hold_with_parity(uint64_t data_bytes, size_t disks_per_shelf) const {
-    const Geometry geometry = table_.get_geometry();
-    const uint64_t full_width_size = get_default_data_disk_size(data_bytes, disks_per_shelf);
-    const uint64_t data_column_count = kShelfMajority * geometry.columns_per_shelf;
-    return get_nominal_disk_size() * (data_column_count - 1) >= full_width_size * data_column_count;
-  }
-
-  [[nodiscard]] Status check_address(DiskAddress address) const {
-    if (address.shelf_index < kShelfCount && get_disk_index(address) < disks_.get_disk_count()) {
-      return {};
+  // Unequal disks count as equal ones that hold as many segments.
+  [[nodiscard]] ArrayShape get_shape(size_t disks_per_shelf, const DiskMask& counted_disks) const {
+    Geometry geometry = table_.get_geometry();
+    if (disks_.has_unequal_disks()) {
+      const size_t extent_count =
+          disks_.count_segment_capacity(counted_disks) * geometry.columns_per_shelf;
+      geometry.extents_per_disk = std::max(geometry.extents_per_disk,
+                                           static_cast<uint32_t>(extent_count / disks_per_shelf));
     }
+    return {geometry, disks_.get_active_shelf_count(), disks_per_shelf};
+  }
+  [[nodiscard]] ArrayShape get_shape() const {
+    return get_shape(disks_.count_complete_slots(), ~DiskMask());
+  }
+
+  void change_shelf_role(size_t shelf_index, ShelfRole role, std::string_view description) {
+    if (disks_.get_shelf_role(shelf_index) != role) {
+      environment_.logger.log_info(
+          "shelf {} {}", environment_.pool.get_pair().shelves[shelf_index].name, description);
+      disks_.set_shelf_role(shelf_index, role);
+      handle_disk_change();
+    }
+    environment_.request_checkpoint();
+  }
+
+  void retire_drained_shelves() {
+    for (size_t index = 0; index < kMaxShelfCount && is_restored_; ++index) {
+      if (disks_.get_shelf_role(index) == ShelfRole::kDraining &&
+          !table_.has_columns_on_shelf(index)) {
+        record_probe("stripes.shelf_retired");
+        change_shelf_role(index, ShelfRole::kRetired, "holds no more data");
+      }
+    }
+  }
+
+  [[nodiscard]] Result<size_t> find_disk_index(DiskAddress address) const {
+    if (const auto disk_index = disks_.find_disk_index(address)) return *disk_index;
     return make_error(ErrorCode::kNotFound,
                       "pool {} has no data disk {} in shelf {}; see 'pairstore disk list'",
                       environment_.pool.get_pool().name, address.slot_index, address.shelf_index);
@@ -388,15 +452,14 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   void grow_disks() {
-    const Geometry geometry = grow_geometry(table_.get_geometry(), disks_.get_min_disk_size());
-    if (geometry.extents_per_disk <= table_.get_geometry().extents_per_disk) return;
+    if (!disks_.grow_disks(allows_unequal_disks_)) return;
     record_probe("stripes.disks_grown");
-    table_.grow_disks(geometry.extents_per_disk);
-    disks_.set_geometry(geometry);
+    table_.handle_disk_change();
     if (is_restored_) environment_.request_checkpoint();
   }
 
   void handle_disk_change() {
+    speed_monitor_.readmit_needed_disks();
     const DiskMask usable_disks = disks_.get_usable_disks();
     if (std::exchange(last_usable_disks_, usable_disks) != usable_disks) ++disk_change_count_;
     table_.handle_disk_change();
@@ -416,6 +479,20 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     }
   }
 
+  void add_shelf_status(proto::RedundancyStatus& status) const {
+    ShelfMask active_shelves;
+    ShelfMask used_shelves;
+    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+      const size_t shelf_index = disks_.get_disk(disk_index).address.shelf_index;
+      const ShelfRole role = committed_disks_[disk_index].role;
+      if (role == ShelfRole::kActive) active_shelves.set(shelf_index);
+      if (role != ShelfRole::kRetired) used_shelves.set(shelf_index);
+    }
+    status.set_committed_active_shelf_mask(active_shelves.to_ulong());
+    status.set_committed_used_shelf_mask(used_shelves.to_ulong());
+    status.set_restriping_bytes(table_.count_restriping_bytes());
+  }
+
   void add_disk_statuses(proto::RedundancyStatus& status) const {
     std::vector<uint64_t> used_bytes(disks_.get_disk_count());
     std::vector<uint64_t> valid_bytes(disks_.get_disk_count());
@@ -427,12 +504,15 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     }
     for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
       const Disk& disk = disks_.get_disk(disk_index);
+      if (disk.role == ShelfRole::kRetired) continue;
       proto::DataDiskStatus& entry = *status.add_disks();
-      entry.set_shelf_index(get_disk_address(disk_index).shelf_index);
-      entry.set_slot_index(get_disk_address(disk_index).slot_index);
+      entry.set_shelf_index(disk.address.shelf_index);
+      entry.set_slot_index(disk.address.slot_index);
       entry.set_disk_id(disk.record.disk_id);
       entry.set_disk_uuid(disk.state.disk_uuid.to_bytes());
-      entry.set_size_bytes(disk.state.size_bytes);
+      entry.set_size_bytes(disk.last_size_bytes);
+      entry.set_required_size_bytes(disks_.get_required_size(disk_index));
+      entry.set_is_draining(disk.role == ShelfRole::kDraining);
       entry.set_used_bytes(used_bytes[disk_index]);
       entry.set_missing_bytes(used_bytes[disk_index] - valid_bytes[disk_index]);
       entry.set_health(get_disk_health(disk, entry.missing_bytes()));
@@ -457,12 +537,15 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   ReplacementController replacements_;
+  SpareRequester spare_requester_;
   std::array<DiskCheckpoint, kMaxDiskCount> written_disks_;  // Of the last attempt.
   std::array<DiskCheckpoint, kMaxDiskCount> committed_disks_;
   size_t stored_disk_count_ = 0;  // In the restored state, with its empty slots.
+  uint64_t live_bytes_ = 0;       // At the last checkpoint.
   DiskMask last_usable_disks_;
   uint64_t disk_change_count_ = 0;  // Of last_usable_disks_.
   bool has_extra_metadata_parity_ = false;
+  bool allows_unequal_disks_ = false;
   bool is_restored_ = false;
   Task<> first_probes_;
 };

@@ -45,6 +45,8 @@ struct BlockAppend {
   // data stays valid until flush() ends or the array is destroyed, and is copied only shortly
   // before it is written. Requires checksum, which the pointer then has. flush() verifies the copy.
   bool is_borrowed = false;
+  // Optional. The array copies *owner, which keeps borrowed data valid in place of the caller.
+  const std::shared_ptr<const void>* owner = nullptr;
 };
 
 struct BlockRead {
@@ -62,7 +64,7 @@ struct StripeSummary {
   uint32_t next_offset = 0;         // Of the next stripe, or the written block count.
 };
 
-inline constexpr size_t kMaxColumnCount = kShelfCount * kMaxColumnsPerShelf;
+inline constexpr size_t kMaxColumnCount = kMaxShelfCount * kMaxColumnsPerShelf;
 inline constexpr size_t kMaxParityColumnCount = kMaxColumnsPerShelf + 1;
 
 // One extent of one disk. Block i of the extent belongs to row i of the segment.
@@ -86,7 +88,12 @@ struct SegmentDescriptor {
 
   bool operator==(const SegmentDescriptor&) const = default;
 };
-static_assert(FixedLayout<SegmentDescriptor> && sizeof(SegmentDescriptor) == 96);
+static_assert(FixedLayout<SegmentDescriptor>);
+
+// Returns the stored form of descriptor, whose length depends on column_count.
+ByteSpan view_stored_descriptor(const SegmentDescriptor& descriptor);
+// Removes that form from the start of input. Returns nullopt if it is truncated or too wide.
+std::optional<SegmentDescriptor> consume_stored_descriptor(ByteSpan& input);
 
 // The widths differ only while disks are unavailable.
 enum class SegmentWidth : uint8_t {
@@ -103,6 +110,9 @@ struct SegmentState {
   // Moving the live blocks to a new segment now would restore redundancy or capacity.
   bool needs_relocation = false;
 };
+
+// Returns nullopt for a segment that garbage collection cannot move now.
+using LiveBlockCounter = std::function<std::optional<uint32_t>(SegmentId)>;
 
 class BlockSource {
  public:
@@ -129,6 +139,9 @@ class SegmentArray : public DiskManager, public BlockSource {
   [[nodiscard]] virtual SegmentDescriptor describe_segment(SegmentId segment_id) const = 0;
   // A restored segment is readable at once, and accepts no appends.
   virtual Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) = 0;
+  // With it, a rebuild or scrub has mostly dead segments relocated instead of reading their
+  // garbage.
+  virtual void set_live_block_counter(LiveBlockCounter count_live_blocks) = 0;
   // Every segment has been restored: all other space is free, and rebuild and scrub may start.
   virtual void finish_restore() = 0;
 
@@ -141,6 +154,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual void set_priority(double priority) = 0;
   // See Store::defer_writes().
   virtual void defer_writes(Duration duration) = 0;
+  // From now on, disks that are larger than others get more extents. See Feature::kUnequalDisks.
+  virtual void allow_unequal_disks() = 0;
   // Earlier releases counted empty slots as capacity. Such slots count as unusable disks while a
   // segment has an extent in one, or while live_bytes of host data do not fit without them.
   virtual void select_allocation_slots(uint64_t live_bytes) = 0;

@@ -3,15 +3,17 @@
 #include "base/test_hooks.h"
 
 namespace pairstore::stripes {
+namespace {
 
-void SegmentTable::set_geometry(Geometry geometry) {
-  geometry_ = geometry;
-  allocator_ = ExtentAllocator(geometry);
-}
+// Moving a block takes about twice the I/O of decoding its row's share (journal/4520).
+constexpr uint64_t kRelocationCostFactor = 2;
+// Moving less would not be worth a checkpoint.
+constexpr uint64_t kMinRelocatedSegmentSize = 256 * kKiB;
+
+}  // namespace
 
 void SegmentTable::update_allocator_disks() {
-  allocator_.set_disks(disks_.get_disk_count(),
-                       uses_empty_slots_ ? ~DiskMask() : disks_.get_installed_disks());
+  allocator_.set_disks(disks_, uses_empty_slots_ ? ~DiskMask() : disks_.get_installed_disks());
 }
 
 void SegmentTable::select_allocation_slots(bool is_overcommitted) {
@@ -21,7 +23,7 @@ void SegmentTable::select_allocation_slots(bool is_overcommitted) {
 }
 
 size_t SegmentTable::count_allocation_slots() const {
-  return uses_empty_slots_ ? disks_.get_disk_count() / kShelfCount : disks_.count_complete_slots();
+  return uses_empty_slots_ ? disks_.get_slot_count() : disks_.count_complete_slots();
 }
 
 void SegmentTable::handle_disk_change() {
@@ -48,8 +50,7 @@ std::vector<uint16_t> SegmentTable::choose_disks_among(const DiskMask& candidate
 
 bool SegmentTable::is_allocation_degraded() const {
   return allows_degraded_allocation_ && get_min_shelf_disk_count() < count_allocation_slots() &&
-         disks_.count_columns(disks_.get_usable_disks()) >
-             kShelfMajority * geometry_.columns_per_shelf;
+         disks_.count_columns(disks_.get_usable_disks()) > disks_.get_full_data_column_count();
 }
 
 size_t SegmentTable::get_free_segment_count() const {
@@ -69,7 +70,7 @@ std::vector<uint16_t> SegmentTable::choose_degraded_disks() const {
       ++unusable_count;
       if (candidates[disk_index]) avoidable_index = disk_index;
     }
-    if (unusable_count < geometry_.columns_per_shelf) return disk_indexes;
+    if (unusable_count < get_geometry().columns_per_shelf) return disk_indexes;
     if (!avoidable_index) return {};
     candidates.reset(*avoidable_index);
   }
@@ -80,10 +81,10 @@ std::vector<uint16_t> SegmentTable::choose_disks(SegmentWidth width) const {
   if (is_allocation_degraded()) {
     if (auto disk_indexes = choose_degraded_disks(); !disk_indexes.empty()) return disk_indexes;
   }
-  const size_t full_data_column_count = kShelfMajority * geometry_.columns_per_shelf;
+  const size_t full_data_column_count = disks_.get_full_data_column_count();
   const size_t min_column_count = width == SegmentWidth::kAvailableDisks
                                       ? full_data_column_count
-                                      : kShelfCount * geometry_.columns_per_shelf;
+                                      : disks_.get_full_column_count();
   const DiskMask usable_disks = disks_.get_usable_disks();
   std::vector<uint16_t> disk_indexes;
   for (const DiskMask& candidates : {disks_.get_preferred_disks(), usable_disks}) {
@@ -102,8 +103,8 @@ std::vector<uint16_t> SegmentTable::choose_disks(SegmentWidth width) const {
 }
 
 uint32_t SegmentTable::get_new_data_column_count(SegmentWidth width) const {
-  if (get_free_segment_count() == 0) return kShelfMajority * geometry_.columns_per_shelf;
-  return static_cast<uint32_t>(choose_disks(width).size()) - geometry_.columns_per_shelf;
+  if (get_free_segment_count() == 0) return disks_.get_full_data_column_count();
+  return static_cast<uint32_t>(choose_disks(width).size()) - get_geometry().columns_per_shelf;
 }
 
 void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce,
@@ -111,8 +112,12 @@ void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint
   PAIRSTORE_CHECK(get_free_segment_count() > 0);
   PAIRSTORE_CHECK(!segments_.contains(segment_id));
   std::vector<uint16_t> disk_indexes = choose_disks(width);
-  // Parity columns serve no reads, so every disk takes its turn at holding them.
+  // Parity columns serve no reads, so every disk takes its turn at holding them. An unusable disk
+  // gets one first, which spares reads and garbage collection the decoding (journal/5430).
   std::ranges::rotate(disk_indexes, disk_indexes.begin() + (segment_id % disk_indexes.size()));
+  std::ranges::stable_partition(disk_indexes, [this](uint16_t disk_index) {
+    return disks_.get_disk(disk_index).is_usable();
+  });
   const auto column_count = static_cast<uint32_t>(disk_indexes.size());
   SegmentDescriptor descriptor{
       .nonce = nonce, .data_column_count = data_column_count, .column_count = column_count};
@@ -120,7 +125,7 @@ void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint
     descriptor.columns[column] = {.disk_index = disk_indexes[column],
                                   .extent_index = allocator_.allocate_extent(disk_indexes[column])};
   }
-  if (column_count < kShelfCount * geometry_.columns_per_shelf) {
+  if (column_count < disks_.get_full_column_count()) {
     record_probe("stripes.narrow_segment_created");
   }
   Segment& segment = insert_segment(segment_id, descriptor);
@@ -136,9 +141,9 @@ Status SegmentTable::restore_segment(SegmentId segment_id, const SegmentDescript
   const uint32_t parity_count = descriptor.column_count - descriptor.data_column_count;
   if (segments_.contains(segment_id) || descriptor.column_count > kMaxColumnCount ||
       descriptor.data_column_count == 0 || descriptor.data_column_count > descriptor.column_count ||
-      parity_count < geometry_.columns_per_shelf ||
-      parity_count > geometry_.columns_per_shelf + 1 ||
-      descriptor.row_count > geometry_.rows_per_extent ||
+      parity_count < get_geometry().columns_per_shelf ||
+      parity_count > get_geometry().columns_per_shelf + 1 ||
+      descriptor.row_count > get_geometry().rows_per_extent ||
       !std::ranges::all_of(std::span(descriptor.columns).first(descriptor.column_count),
                            reserve_column)) {
     return make_error(ErrorCode::kCorruption,
@@ -150,8 +155,8 @@ Status SegmentTable::restore_segment(SegmentId segment_id, const SegmentDescript
 }
 
 Segment& SegmentTable::insert_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) {
-  const SegmentPointer segment =
-      make_segment(segment_id, descriptor, geometry_.rows_per_extent, disks_.get_disks(), codes_);
+  const SegmentPointer segment = make_segment(
+      segment_id, descriptor, get_geometry().rows_per_extent, disks_.get_disks(), codes_);
   apply_invalidations(*segment);
   segments_.emplace(segment_id, segment);
   handle_row_count_change();
@@ -179,19 +184,50 @@ SegmentPointer SegmentTable::find_next_segment(SegmentId min_id) const {
   return entry == segments_.end() ? nullptr : entry->second;
 }
 
+std::optional<uint64_t> SegmentTable::find_relocation_cost(const Segment& segment,
+                                                           uint64_t scanned_bytes) const {
+  if (!count_live_blocks_ || segment.is_relocation_requested ||
+      scanned_bytes < kMinRelocatedSegmentSize) {
+    return std::nullopt;
+  }
+  const std::optional<uint32_t> live_blocks = count_live_blocks_(segment.id);
+  if (!live_blocks || kRelocationCostFactor * *live_blocks * kBlockSize >= scanned_bytes ||
+      !can_relocate()) {
+    return std::nullopt;
+  }
+  return *live_blocks * kBlockSize;
+}
+
 bool SegmentTable::needs_relocation(const Segment& segment) const {
-  const size_t full_column_count = kShelfCount * geometry_.columns_per_shelf;
-  const ColumnSet failed_columns = segment.select_columns(
-      [&](size_t column) { return segment.disks[column]->record.is_failed != 0; });
-  if (segment.column_count == full_column_count && failed_columns.none()) return false;
-  // Data that lacks a column is worth moving even to a slow disk.
-  return can_create_full_width_segment(failed_columns.any() ? disks_.get_usable_disks()
-                                                            : disks_.get_preferred_disks());
+  const bool has_leaving_disk = segment.has_failed_disk() || segment.has_draining_disk();
+  if (segment.column_count == disks_.get_full_column_count() && !has_leaving_disk &&
+      !segment.is_relocation_requested) {
+    return false;
+  }
+  // Data that lacks a column, or soon will, is worth moving even to a slow disk.
+  return can_create_full_width_segment(has_leaving_disk ? disks_.get_usable_disks()
+                                                        : disks_.get_preferred_disks());
+}
+
+uint64_t SegmentTable::count_restriping_bytes() const {
+  const uint32_t full_column_count = disks_.get_full_column_count();
+  uint64_t total_bytes = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    if (segment->column_count != full_column_count || segment->has_draining_disk()) {
+      total_bytes += segment->get_data_bytes(segment->row_count);
+    }
+  }
+  return total_bytes;
+}
+
+bool SegmentTable::has_columns_on_shelf(size_t shelf_index) const {
+  return allocator_.has_extents_outside(disks_.select_disks(
+      [shelf_index](const Disk& disk) { return disk.address.shelf_index != shelf_index; }));
 }
 
 bool SegmentTable::can_create_full_width_segment(const DiskMask& candidates) const {
   return !is_allocation_degraded() &&
-         choose_disks_among(candidates).size() == kShelfCount * geometry_.columns_per_shelf;
+         choose_disks_among(candidates).size() == disks_.get_full_column_count();
 }
 
 uint64_t SegmentTable::get_degraded_bytes() const {
@@ -222,17 +258,16 @@ bool SegmentTable::depends_on_disk(size_t disk_index, const DiskMask& source_dis
   });
 }
 
-std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
-  std::bitset<kShelfCount> reachable_shelves;
-  const DiskMask usable_disks = disks_.get_usable_disks();
-  for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
-    if (usable_disks[disk_index]) reachable_shelves.set(get_disk_address(disk_index).shelf_index);
+ShelfMask SegmentTable::find_required_shelves() const {
+  ShelfMask reachable_shelves;
+  for (const auto& disk : disks_.get_disks()) {
+    if (disk->is_usable()) reachable_shelves.set(disk->address.shelf_index);
   }
-  std::bitset<kShelfCount> shelves;
+  ShelfMask shelves;
   for (const auto& [segment_id, segment] : segments_) {
     if (segment->row_count == 0) continue;
     const auto get_shelf_index = [&](size_t column) {
-      return get_disk_address(segment->columns[column].disk_index).shelf_index;
+      return segment->disks[column]->address.shelf_index;
     };
     const ColumnSet intact_columns = segment->select_columns([&](size_t column) {
       const Disk& disk = *segment->disks[column];
@@ -241,10 +276,11 @@ std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
              segment->columns[column].valid_row_count == segment->row_count;
     });
     if (intact_columns.count() < segment->data_column_count) continue;
-    for (size_t index = 0; index < kShelfCount; ++index) {
-      const ColumnSet other_columns =
-          segment->select_columns([&](size_t column) { return get_shelf_index(column) != index; });
-      if ((intact_columns & other_columns).count() < segment->data_column_count) shelves.set(index);
+    const size_t spare_count = intact_columns.count() - segment->data_column_count;
+    std::array<size_t, kMaxShelfCount> column_counts{};
+    for (size_t column = 0; column < segment->column_count; ++column) {
+      const size_t index = get_shelf_index(column);
+      if (intact_columns[column] && ++column_counts[index] > spare_count) shelves.set(index);
     }
   }
   return shelves & reachable_shelves;

@@ -10,14 +10,8 @@ class SegmentTable {
  public:
   explicit SegmentTable(const DiskTable& disks) : disks_(disks) {}
 
-  // Called once, before any other method.
-  void set_geometry(Geometry geometry);
-  void grow_disks(uint32_t extents_per_disk) {
-    allocator_.grow_disks(extents_per_disk);
-    geometry_.extents_per_disk = extents_per_disk;
-  }
-  [[nodiscard]] Geometry get_geometry() const { return geometry_; }
-  // Applies the additions and invalidations of disks in the DiskTable.
+  [[nodiscard]] const Geometry& get_geometry() const { return disks_.get_geometry(); }
+  // Applies the additions, growth and invalidations of disks in the DiskTable.
   void handle_disk_change();
 
   // data_column_count is get_new_data_column_count(width), or one less for another parity column.
@@ -48,18 +42,33 @@ class SegmentTable {
     return allocator_.list_free_extents(disk_index, max_count);
   }
   [[nodiscard]] bool can_create_full_width_segment(const DiskMask& candidates) const;
-  // True if the segment is narrow or uses a failed disk, and a new segment would be neither.
+  // True if relocated blocks would get full redundancy, without waiting for a slow disk.
+  [[nodiscard]] bool can_relocate() const {
+    return can_create_full_width_segment(disks_.get_preferred_disks());
+  }
+  void set_live_block_counter(LiveBlockCounter count_live_blocks) {
+    count_live_blocks_ = std::move(count_live_blocks);
+  }
+  // Returns the segment's live bytes if moving those is cheaper than scanning scanned_bytes of it.
+  [[nodiscard]] std::optional<uint64_t> find_relocation_cost(const Segment& segment,
+                                                             uint64_t scanned_bytes) const;
+  // True if the segment is narrow, uses a failed or draining disk or has is_relocation_requested,
+  // and a new one would have full width.
   [[nodiscard]] bool needs_relocation(const Segment& segment) const;
+
+  [[nodiscard]] bool has_columns_on_shelf(size_t shelf_index) const;
 
   // Returns the data in rows that lack a column. The result is cached.
   [[nodiscard]] uint64_t get_degraded_bytes() const;
+  // See RedundancyStatus::restriping_bytes.
+  [[nodiscard]] uint64_t count_restriping_bytes() const;
   // Returns the data in rows that have no spare column, not even on an unavailable disk.
   [[nodiscard]] uint64_t count_unprotected_bytes() const;
   // True if a segment has a column on the disk, and is not readable from the other source_disks.
   [[nodiscard]] bool depends_on_disk(size_t disk_index, const DiskMask& source_disks) const;
   // Returns the shelves without which a segment would be unreadable, even for a controller that
   // reaches the shelves that this one does not. It names none of the latter.
-  [[nodiscard]] std::bitset<kShelfCount> find_required_shelves() const;
+  [[nodiscard]] ShelfMask find_required_shelves() const;
   // Must follow every change of a segment's row_count or valid_row_count.
   void handle_row_count_change() { degraded_bytes_.reset(); }
 
@@ -76,7 +85,7 @@ class SegmentTable {
   void apply_invalidations(Segment& segment) const;
 
   const DiskTable& disks_;
-  Geometry geometry_;
+  LiveBlockCounter count_live_blocks_;  // Optional.
   ExtentAllocator allocator_;
   bool allows_degraded_allocation_ = false;
   bool uses_empty_slots_ = false;

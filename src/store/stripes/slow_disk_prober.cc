@@ -78,10 +78,10 @@ Task<> SlowDiskProber::probe_disk(size_t disk_index) {
   const uint64_t size_bytes = history.episode->probe_size;
   const Task<std::optional<Duration>> transfer = measure_transfer(disk_index, size_bytes);
   std::vector<Task<std::optional<Duration>>> peer_transfers;
-  std::bitset<kShelfCount> probed_shelves;
-  probed_shelves.set(get_disk_address(disk_index).shelf_index);
+  ShelfMask probed_shelves;
+  probed_shelves.set(disks_.get_disk(disk_index).address.shelf_index);
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    const size_t shelf_index = get_disk_address(index).shelf_index;
+    const size_t shelf_index = disks_.get_disk(index).address.shelf_index;
     if (probed_shelves[shelf_index] || !disks_.get_disk(index).is_preferred()) continue;
     probed_shelves.set(shelf_index);
     peer_transfers.push_back(measure_transfer(index, size_bytes));
@@ -122,7 +122,7 @@ Task<std::optional<Duration>> SlowDiskProber::measure_transfer(size_t disk_index
   for (const uint16_t extent : extents)
     writes.push_back(write_to_disk(disk, extent * extent_size, data));
   bool is_success = co_await await_successes(std::move(writes));
-  if (!is_success || !disk.is_usable()) co_return std::nullopt;
+  if (!is_success || !(disk.is_usable() || disk.is_slow())) co_return std::nullopt;
   const Status status = co_await sync_disk(disk);
   if (!status) co_return std::nullopt;
   std::vector<Task<Status>> reads;

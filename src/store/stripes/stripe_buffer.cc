@@ -22,6 +22,15 @@ uint32_t select_block_checksum(ByteSpan block, std::optional<uint32_t> expected_
   return compute_crc32c(block);
 }
 
+// The journal's blocks are in no cache, and the CPU's prefetcher stops at the end of each page.
+void prefetch_block(const std::byte* block) {
+  constexpr size_t kCacheLineSize = 64;
+  constexpr size_t kPrefetchedSize = 1024;
+  for (size_t offset = 0; block != nullptr && offset < kPrefetchedSize; offset += kCacheLineSize) {
+    __builtin_prefetch(block + offset);
+  }
+}
+
 }  // namespace
 
 bool StripeBuffer::has_room_for_stripe(const Segment& segment) {
@@ -46,6 +55,9 @@ size_t StripeBuffer::append_blocks(std::span<const BlockAppend> blocks,
     for (uint32_t cell = top_cell; cell < end_cell; cell += width, ++block) {
       if (block->is_borrowed) {
         borrowed_blocks_[cell] = block->data;
+        if (block->owner != nullptr && (owners_.empty() || owners_.back() != *block->owner)) {
+          owners_.push_back(*block->owner);
+        }
       } else {
         allocate_cells();
       }
@@ -66,8 +78,10 @@ void StripeBuffer::finish_stripe() {
   segment_->appended_row_count += get_row_count();
 }
 
-void StripeBuffer::allocate_cells() {
-  if (!cells_) cells_ = memory_.acquire_buffer(kBlockSize * segment_->column_count * row_capacity_);
+void StripeBuffer::allocate_cells(StripeMemory* memory) {
+  if (cells_) return;
+  cells_ = (memory != nullptr ? *memory : memory_)
+               .acquire_buffer(kBlockSize * segment_->column_count * row_capacity_);
 }
 
 bool StripeBuffer::encode_next_rows() {
@@ -75,6 +89,7 @@ bool StripeBuffer::encode_next_rows() {
   const uint32_t first_row = encoded_row_count_;
   encoded_row_count_ = std::min(get_row_count(), first_row + (kCellsPerEncodingStep / width));
   for (uint32_t cell = first_row * width; cell < encoded_row_count_ * width; ++cell) {
+    if (cell + 1 < borrowed_blocks_.size()) prefetch_block(borrowed_blocks_[cell + 1]);
     complete_cell(cell);
   }
   ColumnPointers columns{};

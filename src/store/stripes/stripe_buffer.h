@@ -20,8 +20,8 @@ class StripeBuffer {
   size_t append_blocks(std::span<const BlockAppend> blocks, std::vector<BlockPointer>& pointers);
   // Seals the header, and advances the segment's appended rows.
   void finish_stripe();
-  // Does nothing if get_cells() is not null.
-  void allocate_cells();
+  // Does nothing if get_cells() is not null. A null memory stands for that of the constructor.
+  void allocate_cells(StripeMemory* memory = nullptr);
   // Completes a few rows, with their borrowed blocks and parity. Returns true after the last row.
   // May run on another thread, while the stripe's own thread calls none of its methods.
   bool encode_next_rows();
@@ -48,6 +48,7 @@ class StripeBuffer {
   uint32_t row_capacity_;
   StripeHeader header_;
   std::array<const std::byte*, kMaxStripeCellCount> borrowed_blocks_{};  // By cell.
+  std::vector<std::shared_ptr<const void>> owners_;                      // Of some of them.
   std::shared_ptr<Bytes> cells_;
   uint32_t encoded_row_count_ = 0;
   Status encoding_status_;

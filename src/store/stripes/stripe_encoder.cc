@@ -5,8 +5,9 @@
 namespace pairstore::stripes {
 
 StripeEncoder::StripeEncoder(Clock& clock, EncoderThreads threads)
-    : threads_(threads),
-      job_counts_(threads.loops.size()),
+    : threads_(std::move(threads)),
+      job_counts_(threads_.loops.size()),
+      memories_(threads_.loops.size()),
       slice_timer_(clock.create_timer([this] { encode_slice(); })) {}
 
 StripeEncoder::~StripeEncoder() {
@@ -15,8 +16,13 @@ StripeEncoder::~StripeEncoder() {
   }
 }
 
-void StripeEncoder::start_encoding(StripeBuffer& stripe, Callback<const Status&> on_complete) {
-  stripe.allocate_cells();
+size_t StripeEncoder::select_thread() const {
+  return std::ranges::min_element(job_counts_) - job_counts_.begin();
+}
+
+void StripeEncoder::start_encoding(size_t thread_index, StripeBuffer& stripe,
+                                   Callback<const Status&> on_complete) {
+  stripe.allocate_cells(threads_.loops.empty() ? nullptr : &memories_[thread_index]);
   Job job{&stripe, std::move(on_complete)};
   if (threads_.loops.empty()) {
     inline_jobs_.push_back(std::move(job));
@@ -24,15 +30,14 @@ void StripeEncoder::start_encoding(StripeBuffer& stripe, Callback<const Status&>
     return;
   }
   record_probe("stripes.encoded_on_thread");
-  const size_t index = std::ranges::min_element(job_counts_) - job_counts_.begin();
-  ++job_counts_[index];
-  Callback<> finish_job = [this, index, lifetime = lifetime_.make_observer(),
+  ++job_counts_[thread_index];
+  Callback<> finish_job = [this, thread_index, lifetime = lifetime_.make_observer(),
                            job = std::move(job)]() mutable {
     if (lifetime.expired()) return;
-    --job_counts_[index];
+    --job_counts_[thread_index];
     job.on_complete(job.stripe->get_encoding_status());
   };
-  threads_.loops[index]->post_to_worker(
+  threads_.loops[thread_index]->post_to_worker(
       [store_loop = threads_.store_loop, &stripe, finish_job = std::move(finish_job)]() mutable {
         while (!stripe.encode_next_rows()) {
         }

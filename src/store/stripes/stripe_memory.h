@@ -6,7 +6,7 @@
 
 namespace pairstore::stripes {
 
-// Reuses the buffers of stripes. An I/O thread may release one, also after this object's lifetime.
+// Reuses the buffers of stripes. An encoder may release one, also after this object's lifetime.
 class StripeMemory {
  public:
   // The buffer has at least size bytes, with unspecified contents.

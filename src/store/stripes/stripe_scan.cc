@@ -10,13 +10,15 @@ constexpr uint32_t kRowsPerYield = 16;
 
 }  // namespace
 
-StripeScan::StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row)
+StripeScan::StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row,
+                       const Pacer* pacer)
     : clock_(clock),
       segment_(*segment),
       rows_(clock, segment, first_row,
             std::min(first_row + segment->get_max_stripe_row_count(), segment->row_count)),
       end_row_(first_row),
       corrected_columns_(rows_.get_end_row() - first_row) {
+  rows_.set_pacer(pacer);
   for (size_t column = 0; column < segment_.column_count; ++column) {
     initial_failure_counts_[column] = segment_.disks[column]->queue.get_failure_count();
   }
@@ -155,32 +157,49 @@ Task<ColumnSet> StripeScan::repair_columns() {
   });
 }
 
+Task<bool> StripeScan::write_corrected_cells(size_t column) {
+  Disk& disk = *segment_.disks[column];
+  // Each write must start while the segment still owns the extent.
+  const uint32_t max_row_count = rows_.get_max_transfer_row_count();
+  std::vector<Task<Status>> writes;
+  for (uint32_t row = rows_.get_first_row(); row < end_row_;) {
+    const uint32_t first_row = row;
+    while (row < end_row_ && row - first_row < max_row_count && get_corrected_columns(row)[column])
+      ++row;
+    if (row == first_row) {
+      ++row;
+      continue;
+    }
+    if (max_row_count != UINT32_MAX && !writes.empty()) {
+      const Status status = co_await writes.back();
+      writes.clear();
+      if (!status || segment_.is_deleted || !disk.is_usable()) co_return false;
+    }
+    writes.push_back(write_to_disk(disk, segment_.get_disk_offset(column, first_row),
+                                   rows_.get_cells(column, first_row, row - first_row)));
+  }
+  for (const Task<Status>& write : writes) {
+    const Status status = co_await write;
+    if (!status) co_return false;
+  }
+  co_return true;
+}
+
 Task<> StripeScan::repair_column(size_t column) {
   Disk& disk = *segment_.disks[column];
   if (segment_.is_deleted || !disk.is_usable()) {
     record_probe("stripes.repair_skipped");
     co_return;
   }
-  // All writes start before the first suspension, while the segment still owns the extent.
-  std::vector<Task<Status>> writes;
-  for (uint32_t row = rows_.get_first_row(); row < end_row_; ++row) {
-    const uint32_t first_row = row;
-    while (row < end_row_ && get_corrected_columns(row)[column]) ++row;
-    if (row == first_row) continue;
-    writes.push_back(write_to_disk(disk, segment_.get_disk_offset(column, first_row),
-                                   rows_.get_cells(column, first_row, row - first_row)));
-  }
-  for (const Task<Status>& write : writes) {
-    const Status status = co_await write;
-    if (!status) co_return;
-  }
+  const bool is_written = co_await write_corrected_cells(column);
+  if (!is_written) co_return;
   for (uint32_t row = rows_.get_first_row(); row < end_row_; ++row) {
     if (!get_corrected_columns(row)[column] || rows_.is_cell_loaded(column, row)) continue;
     disk.queue.verify_readable(segment_.get_disk_offset(column, row), kBlockSize);
   }
   // A cell of an invalid column can be correct but volatile, after an interrupted rebuild.
   const bool is_valid = segment_.columns[column].valid_row_count >= end_row_;
-  if (!writes.empty() || !is_valid) {
+  if (count_corrected_cells(column) > 0 || !is_valid) {
     const Status status = co_await sync_disk(disk);
     if (!status) co_return;
   }

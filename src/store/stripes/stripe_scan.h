@@ -10,7 +10,9 @@ namespace pairstore::stripes {
 class StripeScan {
  public:
   // first_row is 0 or the get_end_row() of an earlier scan, and below the segment's row_count.
-  StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row);
+  // Each disk gets one transfer at a time if pacer, which must outlive the scan, limits their size.
+  StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row,
+             const Pacer* pacer = nullptr);
 
   // Which columns are read at first. If they leave rows lost, all others are read too.
   enum class Sources : uint8_t { kInService, kFastOrInvalid, kAvailable };
@@ -44,6 +46,8 @@ class StripeScan {
   void correct_row(const StripeHeader& header, uint32_t row);
   void correct_parity(uint32_t row);
   [[nodiscard]] ColumnSet& get_corrected_columns(uint32_t row);
+  // Returns false if a write has failed, or the segment or the disk has gone.
+  Task<bool> write_corrected_cells(size_t column);
   Task<> repair_column(size_t column);
 
   Clock& clock_;

@@ -12,7 +12,7 @@ static_assert(WriteWindow().get_max_write_size() <= kMaxDiskTransferSize);
 // Reads share the event loop, so one iteration stops sending after this many bytes.
 constexpr size_t kSendBytesPerIteration = 64 * kKiB;
 
-// One group is encoded while the previous one is sent.
+// For each encoder thread: one group is encoded while the previous one is sent.
 constexpr size_t kMinSendQueueLength = 2;
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
@@ -23,7 +23,9 @@ StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks, EncoderThreads 
     : clock_(clock),
       disks_(disks),
       progress_(clock),
-      encoder_(clock, encoder_threads),
+      max_send_queue_length_(
+          std::max(kMinSendQueueLength, kMinSendQueueLength * encoder_threads.loops.size())),
+      encoder_(clock, std::move(encoder_threads)),
       send_timer_(clock.create_timer([this] { send_finished_groups(); })),
       deferral_timer_(clock.create_timer([this] { schedule_send(); })) {}
 
@@ -118,8 +120,9 @@ void StripeWriter::encode_group(StripeGroup new_group) {
   if (!attempt_->status) return;
   StripeGroup& group = send_queue_.emplace_back(std::move(new_group));
   group.encoding_count = group.stripes.size();
+  group.thread_index = encoder_.select_thread();
   for (const auto& stripe : group.stripes) {
-    encoder_.start_encoding(*stripe, [this, &group](const Status& status) {
+    encoder_.start_encoding(group.thread_index, *stripe, [this, &group](const Status& status) {
       --group.encoding_count;
       record_result(*attempt_, status);
     });
@@ -127,7 +130,7 @@ void StripeWriter::encode_group(StripeGroup new_group) {
 }
 
 void StripeWriter::encode_waiting_groups() {
-  while (!waiting_groups_.empty() && send_queue_.size() < kMinSendQueueLength) {
+  while (!waiting_groups_.empty() && send_queue_.size() < max_send_queue_length_) {
     encode_group(std::move(waiting_groups_.front()));
     waiting_groups_.pop_front();
   }
@@ -148,7 +151,9 @@ void StripeWriter::send_finished_groups() {
   size_t sent_bytes = 0;
   while (can_send() && sent_bytes < kSendBytesPerIteration) {
     StripeGroup& group = send_queue_.front();
-    sent_bytes += send_column(group, next_column_);
+    const size_t size = send_column(group, next_column_);
+    // An encoder thread sends what it has encoded.
+    if (encoder_.get_loop(group.thread_index) == nullptr) sent_bytes += size;
     if (++next_column_ < group.get_segment().column_count) continue;
     next_column_ = 0;
     send_queue_.pop_front();
@@ -173,7 +178,8 @@ size_t StripeWriter::send_column(const StripeGroup& group, size_t column) {
     parts.push_back(stripe->get_column(column));
     buffers->push_back(stripe->get_cells());
   }
-  const SharedSend shared(parts, buffers, SharedSend::Release::kEventually);
+  SharedSend shared(parts, buffers);
+  shared.set_producer(encoder_.get_loop(group.thread_index));
   attempt_->in_flight_bytes += size;
   segment.disks[column]->queue.write(
       segment.get_disk_offset(column, group.stripes.front()->get_first_row()), parts,

@@ -26,6 +26,10 @@ class StripeWriter {
   Task<> wait_for_write_capacity();
   Task<Status> flush();
   void handle_disk_change();
+  // True if the running checkpoint has a column on the disk.
+  [[nodiscard]] bool is_writing_to(size_t disk_index) const {
+    return attempt_->initial_failure_counts.contains(disk_index);
+  }
   // Returns the disks that the last flush() had written to, and whose shelves then disconnected.
   [[nodiscard]] DiskMask get_disconnected_disks() const { return disconnected_disks_; }
 
@@ -35,6 +39,7 @@ class StripeWriter {
     std::vector<std::unique_ptr<StripeBuffer>> stripes;
     uint64_t column_size = 0;
     bool has_copied_blocks = false;
+    size_t thread_index = 0;    // Of the encoder.
     size_t encoding_count = 0;  // Of the stripes that the encoder still uses.
 
     [[nodiscard]] const Segment& get_segment() const { return stripes.front()->get_segment(); }
@@ -82,6 +87,7 @@ class StripeWriter {
   std::deque<StripeGroup> waiting_groups_;  // Finished, and all their blocks are borrowed.
   std::deque<StripeGroup> send_queue_;      // Encoded, or with the encoder.
   size_t next_column_ = 0;                  // Of the first group of send_queue_.
+  size_t max_send_queue_length_;            // For groups from waiting_groups_.
   StripeEncoder encoder_;                   // Destroyed before the stripes that it uses.
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> deferral_timer_;  // No write starts while it is pending.

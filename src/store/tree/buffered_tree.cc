@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the time of one merge, and the pages that are read concurrently.
 constexpr size_t kMaxUpdatesPerPass = 4096;
+// The threads wait for each other at the end of a pass.
+constexpr size_t kMaxUpdatesPerParallelPass = 16384;
 constexpr size_t kMaxRelocationsPerPass = 256;
 constexpr Duration kUpdateCopyCost(10);
 // In UnreadablePages, it stands for more pages than can be detached one by one.
@@ -153,12 +155,21 @@ Task<BufferedTree::PartialScan> BufferedTree::scan_readable(KeyRange range, size
 
 bool BufferedTree::try_scan_cached(KeyRange range, EntryVector& entries) const {
   entries.clear();
-  PathSearch search{.range = range, .entries = std::move(entries), .page = state_.root};
-  if (state_.detached || !search_cached_pages(search, 0)) return false;
-  merge_pending_updates(search);
-  entries = std::move(search.entries);
+  if (state_.detached) return false;
+  while (range.begin < range.end) {
+    PathSearch search{.range = range, .page = state_.root};
+    if (entries.empty()) search.entries.swap(entries);
+    if (!search_cached_pages(search, 0)) return false;
+    merge_pending_updates(search);
+    if (entries.empty()) {
+      entries.swap(search.entries);
+    } else {
+      entries.insert(entries.end(), search.entries.begin(), search.entries.end());
+    }
+    range.begin = search.range.end;
+  }
   remove_tombstones(entries);
-  return search.range.end == range.end;
+  return true;
 }
 
 Task<Result<BufferedTree::LeafScan>> BufferedTree::scan_first_leaf(KeyRange range) const {
@@ -195,6 +206,14 @@ Task<Result<std::optional<TreeEntry>>> BufferedTree::find_entry(TreeKey key,
 
 Task<Result<std::optional<TreeEntry>>> BufferedTree::find_buffered_entry(TreeKey key) const {
   return search_key(key, ScanDepth::kAllPages, 1);
+}
+
+bool BufferedTree::try_find_buffered_entry(TreeKey key, std::optional<TreeEntry>& entry) const {
+  KeyRange range{key, key.get_successor()};
+  PathSearch search{range, get_pending_updates(range), state_.root};
+  if (state_.detached || !search_cached_pages(search, 1, 0, /*stops_at_entry=*/true)) return false;
+  entry = search.entries.empty() ? std::nullopt : std::optional(search.entries.front());
+  return true;
 }
 
 Task<Status> BufferedTree::visit_pages(PageVisitor visitor) const {
@@ -272,10 +291,13 @@ Task<Status> BufferedTree::flush(TreeShape shape, DetachPolicy detach_policy) {
   }
   TreeUpdater updater(pages_, options_, shape, detach_policy, state_, on_replaced_);
   TimeSlicer& slicer = pages_.get_slicer();
+  const size_t max_update_count =
+      pages_.get_threads() != nullptr ? kMaxUpdatesPerParallelPass : kMaxUpdatesPerPass;
   while (!pending_updates_.empty() || !pending_relocations_.empty()) {
     EntryVector updates;
+    updates.reserve(std::min(max_update_count, pending_updates_.size()));
     auto update = pending_updates_.begin();
-    for (; update != pending_updates_.end() && updates.size() < kMaxUpdatesPerPass; ++update) {
+    for (; update != pending_updates_.end() && updates.size() < max_update_count; ++update) {
       updates.push_back({update->first, update->second.checksum, update->second.value});
     }
     const TreeKey end = update == pending_updates_.end() ? KeyRange().end : update->first;

@@ -50,7 +50,7 @@ class BufferedTree {
   Task<PartialScan> scan_readable(KeyRange range, size_t entry_limit = SIZE_MAX,
                                   ScanDepth depth = ScanDepth::kAllPages) const;
   // Does what scan() does without a coroutine, and reuses the memory of entries. Returns false,
-  // with unspecified entries, unless one cached path covers range and no subtree is detached.
+  // with unspecified entries, unless the pages of range are cached and no subtree is detached.
   bool try_scan_cached(KeyRange range, EntryVector& entries) const;
   // Returns the values in the part of range that its first leaf covers, which can end within a
   // group. Ignores pending updates and detached pages.
@@ -60,6 +60,9 @@ class BufferedTree {
                                                     ScanDepth depth = ScanDepth::kAllPages) const;
   // Returns the newest value or tombstone of key, without reading the leaf that has the oldest.
   Task<Result<std::optional<TreeEntry>>> find_buffered_entry(TreeKey key) const;
+  // Does what find_buffered_entry() does without a coroutine. Returns false unless the path is
+  // cached and no subtree is detached.
+  bool try_find_buffered_entry(TreeKey key, std::optional<TreeEntry>& entry) const;
   // Visits every page of the tree and its detached subtrees, parents first.
   Task<Status> visit_pages(PageVisitor visitor) const;
   // Returns the attached pages on the path to key, and the siblings of its leaf. Reads no leaf, and

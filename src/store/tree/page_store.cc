@@ -6,7 +6,8 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kCacheUpdateCost(300);
-constexpr size_t kMaxRecentPageCount = 256;
+constexpr size_t kPagesPerSlice = 32;
+constexpr size_t kMaxRecentPageCount = 1024;
 constexpr size_t kCachedPagesPerRecentPage = 64;
 
 Result<SharedPage> validate_page(SharedPage page, BlockAddress address) {
@@ -27,10 +28,15 @@ PageStore::PageStore(BlockSource& blocks, PageCache& cache)
       recent_pages_(std::bit_floor(std::min(
           kMaxRecentPageCount, cache.get_max_entry_count() / kCachedPagesPerRecentPage))) {}
 
-PageStore::PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache)
-    : PageStore(log.get_array(), cache) {
-  log_ = &log;
+PageStore::PageStore(BlockSource& blocks, TimeSlicer& slicer, PageCache& cache)
+    : PageStore(blocks, cache) {
   slicer_ = &slicer;
+}
+
+PageStore::PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache, MapThreads* threads)
+    : PageStore(log.get_array(), slicer, cache) {
+  log_ = &log;
+  threads_ = threads;
 }
 
 const TreePage* PageStore::find_page(BlockAddress address, CachePriority priority) {
@@ -97,13 +103,17 @@ void PageStore::insert_page(BlockAddress address, SharedPage page, CachePriority
   cache_.insert_entry(address, priority, [&page](SharedPage& cached) { cached = std::move(page); });
 }
 
-Result<BlockPointer> PageStore::write_page(SharedPage page, BlockTag tag, CachePriority priority) {
-  const BlockAppend block{view_struct_bytes(*page).data(), tag};
+Result<BlockPointer> PageStore::write_page(SharedPage page, BlockTag tag, CachePriority priority,
+                                           std::optional<uint32_t> checksum) {
+  const std::shared_ptr<const void> owner = page;
+  const BlockAppend block{view_struct_bytes(*page).data(), tag, checksum,
+                          /*is_borrowed=*/checksum.has_value(), &owner};
   std::vector<BlockPointer> pointers;
   const Status status = log_->append_blocks(LogStream::kMetadata, std::span(&block, 1), pointers);
   if (!status) return forward_error(status);
   ++counters_.written_pages;
-  written_pages_.emplace(pointers.front().address, WrittenPage{std::move(page), priority});
+  written_pages_.emplace_hint(written_pages_.end(), pointers.front().address,
+                              WrittenPage{std::move(page), priority});
   return pointers.front();
 }
 
@@ -112,25 +122,29 @@ void PageStore::free_page(BlockAddress address) {
   if (written_pages_.erase(address) == 0) freed_addresses_.push_back(address);
 }
 
-Task<> PageStore::finish_transaction() {
-  for (const BlockAddress address : freed_addresses_) {
+Task<> PageStore::evict_pages(std::vector<BlockAddress> freed_addresses) {
+  size_t count = 0;
+  for (const BlockAddress address : freed_addresses) {
     if (const auto waiters = read_waiters_.find(address); waiters != read_waiters_.end()) {
       Completion<Result<SharedPage>> cancelled_read;
       waiters->second.push_back(cancelled_read.make_callback());
       co_await cancelled_read;
     }
     cache_.erase_entry(address);
-    co_await slicer_->reserve_time(kCacheUpdateCost);
+    if (++count % kPagesPerSlice == 0)
+      co_await slicer_->reserve_time(kPagesPerSlice * kCacheUpdateCost);
   }
-  freed_addresses_.clear();
 }
 
 Task<> PageStore::cache_written_pages() {
   while (!written_pages_.empty()) {
-    auto& [address, written] = *written_pages_.begin();
-    insert_page(address, std::move(written.page), written.priority);
-    written_pages_.erase(written_pages_.begin());
-    co_await slicer_->reserve_time(kCacheUpdateCost);
+    auto entry = written_pages_.begin();
+    for (size_t count = 0; count < kPagesPerSlice && entry != written_pages_.end();
+         ++count, ++entry) {
+      insert_page(entry->first, std::move(entry->second.page), entry->second.priority);
+    }
+    written_pages_.erase(written_pages_.begin(), entry);
+    co_await slicer_->reserve_time(kPagesPerSlice * kCacheUpdateCost);
   }
 }
 

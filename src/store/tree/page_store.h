@@ -7,6 +7,8 @@
 
 namespace pairstore {
 
+class MapThreads;
+
 using SharedPage = std::shared_ptr<const TreePage>;
 using PageCache = BlockCache<SharedPage>;
 
@@ -21,13 +23,17 @@ class PageStore {
   };
 
   // The pages that the current transaction wrote are held in addition to the cache.
-  PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache);
+  PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache, MapThreads* threads = nullptr);
   // Only for get_blocks(), find_page() and load_page().
   PageStore(BlockSource& blocks, PageCache& cache);
+  // For get_slicer() too.
+  PageStore(BlockSource& blocks, TimeSlicer& slicer, PageCache& cache);
 
   [[nodiscard]] BlockSource& get_blocks() const { return blocks_; }
   [[nodiscard]] SegmentLog& get_log() const { return *log_; }
   [[nodiscard]] TimeSlicer& get_slicer() const { return *slicer_; }
+  // Null if no other thread helps to update the trees.
+  [[nodiscard]] MapThreads* get_threads() const { return threads_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
   // Returns null unless the page is in memory. The result is valid until the next call or until the
@@ -39,15 +45,19 @@ class PageStore {
   bool try_retain_page(BlockAddress address);
   void release_page(BlockAddress address) { retained_pages_.erase(address); }
 
-  Result<BlockPointer> write_page(SharedPage page, BlockTag tag, CachePriority priority);
+  // With its checksum, the page is not read on this thread.
+  Result<BlockPointer> write_page(SharedPage page, BlockTag tag, CachePriority priority,
+                                  std::optional<uint32_t> checksum = std::nullopt);
   // The page stays readable through the committed root.
   void free_page(BlockAddress address);
 
   // Moves the transaction's pages to the cache. Call once they are flushed.
   Task<> cache_written_pages();
-  // Call once the transaction is committed and no read uses the previous root. When the task ends,
+  // Ends the transaction, and returns the pages that it has freed.
+  std::vector<BlockAddress> finish_transaction() { return std::exchange(freed_addresses_, {}); }
+  // Call once that transaction is committed and no read uses the previous root. When the task ends,
   // no read of a freed page is outstanding.
-  Task<> finish_transaction();
+  Task<> evict_pages(std::vector<BlockAddress> freed_addresses);
   void roll_back();
 
  private:
@@ -69,6 +79,7 @@ class PageStore {
   PageCache& cache_;
   SegmentLog* log_ = nullptr;
   TimeSlicer* slicer_ = nullptr;
+  MapThreads* threads_ = nullptr;
   // Direct-mapped. Every lookup passes the top pages, whose locks and reference counts would move
   // between the threads' cores. The size is 0 or a power of two.
   std::vector<RecentPage> recent_pages_;

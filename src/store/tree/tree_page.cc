@@ -23,18 +23,27 @@ size_t find_prefix_length(EntrySpan entries, Predicate is_in_prefix) {
   return begin;
 }
 
+// A page that an update reaches is usually in no cache of the CPU.
+void prefetch_entries(EntrySpan entries) {
+  constexpr size_t kEntriesPerCacheLine = 64 / sizeof(TreeEntry);
+  for (size_t index = 0; index < entries.size(); index += kEntriesPerCacheLine) {
+    __builtin_prefetch(&entries[index]);
+  }
+}
+
 }  // namespace
 
 EntryVector merge_entries(EntrySpan newer, EntrySpan older, MergeRule rule,
                           ReplacementHandler on_replaced) {
   if (newer.empty()) return {older.begin(), older.end()};
+  prefetch_entries(older);
   EntryVector merged;
   merged.reserve(newer.size() + older.size());
   auto next_older = older.begin();
   for (TreeEntry entry : newer) {
-    while (next_older != older.end() && next_older->key < entry.key) {
-      merged.push_back(*next_older++);
-    }
+    const auto run_begin = next_older;
+    while (next_older != older.end() && next_older->key < entry.key) ++next_older;
+    merged.insert(merged.end(), run_begin, next_older);
     if (next_older != older.end() && next_older->key == entry.key) {
       entry = combine_entries(entry, *next_older++, rule, on_replaced);
     }
@@ -52,8 +61,14 @@ EntrySpan select_entries(EntrySpan entries, KeyRange range) {
   const auto first =
       entries.begin() + find_prefix_length(entries, [&](TreeKey key) { return key < range.begin; });
   if (first == entries.end() || entries.back().key < range.end) return {first, entries.end()};
-  const auto last = std::find_if(first, entries.end(),
-                                 [&](const TreeEntry& entry) { return entry.key >= range.end; });
+  // Most ranges are short, so the search doubles its step from their start.
+  const EntrySpan rest(first, entries.end());
+  size_t limit = 1;
+  while (limit < rest.size() && rest[limit - 1].key < range.end) limit *= 2;
+  const auto last =
+      std::partition_point(first + static_cast<ptrdiff_t>(limit / 2),
+                           first + static_cast<ptrdiff_t>(std::min(limit, rest.size())),
+                           [&](const TreeEntry& entry) { return entry.key < range.end; });
   return {first, last};
 }
 

@@ -79,7 +79,7 @@ struct TreeRoot {
   uint32_t level = 0;
 };
 
-// The first word of a BlockTag. The other three are a TreeKey.
+// The low byte of the first word of a BlockTag. The other three words are a TreeKey.
 enum class BlockKind : uint8_t {
   kData = 1,  // With its key in the location tree.
   kBlob = 2,
@@ -92,7 +92,7 @@ enum class BlockKind : uint8_t {
 inline BlockTag make_block_tag(BlockKind kind, TreeKey key = {}) {
   return {std::to_underlying(kind), key.high, key.low, key.index};
 }
-inline BlockKind get_tag_kind(const BlockTag& tag) { return static_cast<BlockKind>(tag[0]); }
+inline BlockKind get_tag_kind(const BlockTag& tag) { return static_cast<BlockKind>(tag[0] & 0xFF); }
 inline TreeKey get_tag_key(const BlockTag& tag) { return {tag[1], tag[2], tag[3]}; }
 
 // How an entry combines with an older one of the same key. A tombstone always replaces it.

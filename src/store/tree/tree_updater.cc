@@ -13,13 +13,16 @@ constexpr Duration kPageWriteCost(2000);
 constexpr Duration kBufferUpdateCost(5);
 constexpr Duration kLeafUpdateCost(100);  // Mostly the replacement handler.
 
-SharedPage build_page(uint32_t level, EntrySpan children, EntrySpan entries) {
+std::shared_ptr<TreePage> build_page(uint32_t level, EntrySpan children, EntrySpan entries) {
   PAIRSTORE_CHECK(children.size() + entries.size() <= kPageSlotCount);
-  auto page = std::make_shared<TreePage>();
+  auto page = std::make_shared_for_overwrite<TreePage>();
+  page->reserved = 0;
   page->level = level;
   page->child_count = children.size();
   page->entry_count = entries.size();
-  std::ranges::copy(entries, std::ranges::copy(children, page->slots.begin()).out);
+  const auto children_end = std::copy(children.begin(), children.end(), page->slots.begin());
+  std::fill(std::copy(entries.begin(), entries.end(), children_end), page->slots.end(),
+            TreeEntry());
   return page;
 }
 
@@ -52,7 +55,8 @@ Task<Status> TreeUpdater::update_tree(EntrySpan updates, EntrySpan relocations) 
 }
 
 bool TreeUpdater::try_detach_page(TreeRoot page, KeyRange range) {
-  if (page.level > detach_policy_.max_level || is_mutation_enabled("map-page-detachment")) {
+  if (draft_ != nullptr || page.level > detach_policy_.max_level ||
+      is_mutation_enabled("map-page-detachment")) {
     return false;
   }
   if (state_.get_detached().size() >= shape_.max_detached_subtrees) {
@@ -73,10 +77,12 @@ void TreeUpdater::remove_unneeded_tombstones(EntryVector& entries) const {
 
 Task<Result<TreeUpdater::Node>> TreeUpdater::load_node(TreeEntry reference, TreeKey upper_bound,
                                                        uint32_t level, EntrySpan updates) {
-  Result<SharedPage> page;
-  if (reference.value != 0) {
+  Result<SharedPage> page = draft_ != nullptr ? draft_->take_page(reference.value) : nullptr;
+  if (reference.value != 0 && !*page) {
     page = co_await pages_.load_page(reference.get_pointer(), options_.get_cache_priority(level));
-    if (page) {
+    if (page && draft_ != nullptr) {
+      draft_->freed_addresses.push_back(reference.value);
+    } else if (page) {
       pages_.free_page(reference.value);
     } else if (!try_detach_page({reference.get_pointer(), level}, {reference.key, upper_bound})) {
       co_return forward_error(page);
@@ -149,8 +155,11 @@ Task<Status> TreeUpdater::flush_buffer(Node& node, EntrySpan relocations) {
   for (size_t index = 0; index < plan.size(); ++index) {
     const ChildWork& work = plan[index];
     if (work.is_selected) {
-      tasks.push_back(update_subtree(node.children[index], get_upper_bound(index), node.level - 1,
-                                     work.updates, work.relocations));
+      const auto update = should_draft(node.children[index], node.level - 1, work.updates.size())
+                              ? &TreeUpdater::update_subtree_on_thread
+                              : &TreeUpdater::update_subtree;
+      tasks.push_back((this->*update)(node.children[index], get_upper_bound(index), node.level - 1,
+                                      work.updates, work.relocations));
     } else {
       buffered_entries.insert(buffered_entries.end(), work.updates.begin(), work.updates.end());
     }
@@ -241,12 +250,14 @@ Task<Status> TreeUpdater::write_node(const Node& node, EntryVector& references) 
     co_await pages_.get_slicer().reserve_time(kPageWriteCost);
     range = {.begin = range.end};
     if (index < page_count) range.end = items[index * items.size() / page_count].key;
-    SharedPage page = build_page(node.level, select_entries(node.children, range),
-                                 select_entries(node.entries, range));
+    std::shared_ptr<TreePage> page = build_page(node.level, select_entries(node.children, range),
+                                                select_entries(node.entries, range));
     written_slot_count += page->child_count + page->entry_count;
+    const BlockTag tag = make_block_tag(options_.page_kind, range.begin);
     const Result<BlockPointer> pointer =
-        pages_.write_page(std::move(page), make_block_tag(options_.page_kind, range.begin),
-                          options_.get_cache_priority(node.level));
+        draft_ != nullptr
+            ? draft_->add_page(std::move(page), tag)
+            : pages_.write_page(std::move(page), tag, options_.get_cache_priority(node.level));
     if (!pointer) co_return forward_error(pointer);
     references.push_back(make_pointer_entry(range.begin, *pointer));
   }

@@ -45,6 +45,36 @@ class TreeUpdater {
     bool is_selected = false;
   };
 
+  // The changes to a subtree, before its new pages have addresses.
+  struct Draft {
+    struct Page {
+      uint32_t level;
+      std::shared_ptr<TreePage> page;  // Null if a later page has replaced it.
+      BlockTag tag;
+      uint32_t checksum;  // Of a leaf.
+    };
+
+    // Returns a pointer that is valid only within the draft.
+    BlockPointer add_page(std::shared_ptr<TreePage> page, BlockTag tag);
+    // Returns null unless address is from add_page().
+    SharedPage take_page(BlockAddress address);
+
+    Node node;
+    std::vector<Page> pages;  // Children first.
+    std::vector<BlockAddress> freed_addresses;
+    EntryVector replaced_entries;
+  };
+
+  struct DraftRequest {
+    TreeOptions options;
+    TreeShape shape;
+    TreeEntry reference;
+    TreeKey upper_bound;
+    uint32_t level;
+    EntryVector updates;
+    EntryVector relocations;
+  };
+
   // Frees the page, or detaches it. A null reference or a detached page yields only the updates.
   Task<Result<Node>> load_node(TreeEntry reference, TreeKey upper_bound, uint32_t level,
                                EntrySpan updates);
@@ -64,12 +94,22 @@ class TreeUpdater {
   // Writes the node as zero or more evenly filled pages, and appends their references.
   Task<Status> write_node(const Node& node, EntryVector& references);
 
+  // In subtree_draft.cc.
+  [[nodiscard]] bool should_draft(TreeEntry reference, uint32_t level, size_t update_count) const;
+  // Does what update_subtree() does, and leaves most of the work to one of the MapThreads.
+  Task<Result<Node>> update_subtree_on_thread(TreeEntry reference, TreeKey upper_bound,
+                                              uint32_t level, EntrySpan updates,
+                                              EntrySpan relocations);
+  static Task<Result<Draft>> make_draft(PageStore& pages, const DraftRequest& request);
+  Task<Result<Node>> adopt_draft(Draft draft);
+
   PageStore& pages_;
   TreeOptions options_;
   TreeShape shape_;
   DetachPolicy detach_policy_;
   TreeState& state_;
   ReplacementHandler on_replaced_;
+  Draft* draft_ = nullptr;  // If set, it receives the changes in place of pages_.
   bool has_reached_detach_limit_ = false;
 };
 

@@ -21,6 +21,13 @@ void DelegatedShelfSessions::set_session(size_t shelf_index, ShelfSession sessio
   callbacks_.on_disk_state_change();
 }
 
+void DelegatedShelfSessions::end_session(size_t shelf_index, uint64_t session_token,
+                                         const Error& cause) {
+  if (get_session(shelf_index).get_token() == session_token) {
+    get_client(shelf_index).disconnect(cause);
+  }
+}
+
 void DelegatedShelfSessions::handle_disconnect(size_t shelf_index, const Error& cause) {
   if (access_ == Access::kReadOnly && cause.code != ErrorCode::kSessionExpired) return;
   const ShelfSession session = std::exchange(get_mutable_session(shelf_index), {});

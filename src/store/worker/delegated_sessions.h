@@ -23,6 +23,8 @@ class DelegatedShelfSessions final : public ShelfSessions {
 
   // Call for each change of the reservation's session, in order.
   void set_session(size_t shelf_index, ShelfSession session);
+  // Acts as if a connection had failed, unless the session with session_token has ended already.
+  void end_session(size_t shelf_index, uint64_t session_token, const Error& cause);
 
  private:
   void handle_connect(size_t /*shelf_index*/) override {}
@@ -30,7 +32,7 @@ class DelegatedShelfSessions final : public ShelfSessions {
 
   Callbacks callbacks_;
   Access access_;
-  std::array<uint64_t, kShelfCount> ended_tokens_{};
+  std::array<uint64_t, kMaxShelfCount> ended_tokens_{};
 };
 
 }  // namespace pairstore

@@ -3,6 +3,7 @@
 #include "protocol/disks.pb.h"
 #include "store/log/log_store.h"
 #include "store/map/block_sharing.h"
+#include "store/worker/parallel_disk_array.h"
 #include "store/worker/store_reader.h"
 
 namespace pairstore {
@@ -21,11 +22,10 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
 }  // namespace
 
 struct StoreProxy::Backend {
-  DelegatedShelfSessions disks;
+  ParallelDiskArray disks;
   std::optional<LogStore> store;
   std::optional<ReadExecutor> executor;
   std::map<uint64_t, std::shared_ptr<const PinnedCheckpoint>> pins;  // By checkpoint number.
-  std::shared_ptr<const stripes::ArrayLayout> layout;                // Null without readers.
   std::unique_ptr<Timer> status_timer;  // Null until the store is open.
   uint64_t status_count = 0;
 };
@@ -36,7 +36,7 @@ struct StoreProxy::PublishedStatus {
   std::string checkpoint_obstacle;
   proto::RedundancyStatus redundancy;
   std::shared_ptr<const LossReport> losses = std::make_shared<LossReport>();
-  std::shared_ptr<const stripes::ArrayLayout> layout;
+  std::shared_ptr<const stripes::ArrayLayout> layout;  // Null without readers.
 };
 
 StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
@@ -50,7 +50,7 @@ StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
       caches_(std::make_shared<StoreCaches>(environment_.pool)),
       readers_(worker.get_readers().size()),
       status_(std::make_shared<PublishedStatus>()) {
-  dispatcher_.emplace(environment_.runtime, readers_.size(),
+  dispatcher_.emplace(environment_.runtime,
                       ReadDispatcher::Callbacks{
                           .send_batch = std::bind_front(&StoreProxy::send_read_batch, this),
                           .unpin_checkpoint = [this](uint64_t number) {
@@ -99,11 +99,10 @@ DelegatedShelfSessions::Callbacks StoreProxy::make_session_callbacks(
               }};
 }
 
-Callback<ReadBatch> StoreProxy::make_result_callback(WorkerLoop& loop, size_t thread_index) {
-  return [this, &loop, thread_index](ReadBatch batch) {
-    post_to_pool_loop(loop, [this, thread_index, batch = std::move(batch)] {
-      dispatcher_->handle_results(thread_index, batch);
-    });
+Callback<ReadBatch> StoreProxy::make_result_callback(WorkerLoop& loop) {
+  return [this, &loop](ReadBatch batch) {
+    post_to_pool_loop(loop,
+                      [this, batch = std::move(batch)] { dispatcher_->handle_results(batch); });
   };
 }
 
@@ -113,7 +112,7 @@ void StoreProxy::create_backend(Epoch epoch) {
     publish_status();
   });
   // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initializers.
-  backend_.reset(new Backend{.disks = {worker_.get_state().shelves, epoch, std::move(callbacks)}});
+  backend_.reset(new Backend{.disks = {worker_, epoch, std::move(callbacks)}});
   StoreEnvironment environment{
       .runtime = loop_.get_runtime(),
       .disks = backend_->disks,
@@ -122,23 +121,34 @@ void StoreProxy::create_backend(Epoch epoch) {
       .request_checkpoint =
           [this] { post_to_pool_loop(loop_, [this] { environment_.request_checkpoint(); }); },
       .commit_root = std::bind_front(&StoreProxy::commit_root, this),
-      .encoder_threads = worker_.get_encoder_threads()};
+      .encoder_threads = backend_->disks.get_encoder_threads(),
+      .host_latencies = &worker_.get_host_latencies()};
   LogStore& store = backend_->store.emplace(std::move(environment), TreeShape(), caches_);
-  backend_->executor.emplace(loop_.get_runtime(), 0, std::bind_front(&LogStore::read_view, &store),
-                             make_result_callback(loop_, 0));
+  backend_->executor.emplace(
+      loop_.get_runtime(),
+      [&store](const ReadView& view, StoreRead& read) {
+        store.read_view(view, read, std::move(read.on_complete));
+      },
+      make_result_callback(loop_));
 }
 
 void StoreProxy::create_reader(size_t reader_index, Epoch epoch) {
   StoreThread& thread = worker_.get_readers()[reader_index];
   WorkerLoop& loop = thread.get_loop();
+  const auto read_on_worker = [this](const ReadView& view, const StoreRead& read,
+                                     Callback<Status> on_complete) {
+    loop_.post_to_worker([this, &view, &read, on_complete = std::move(on_complete)]() mutable {
+      backend_->store->read_view(view, read, std::move(on_complete));
+    });
+  };
   readers_[reader_index] = std::make_unique<StoreReader>(
-      StoreReader::Dependencies{.clock = loop.get_runtime(),
-                                .thread_index = reader_index + 1,
+      StoreReader::Dependencies{.loop = loop,
                                 .shelves = thread.get_state().shelves,
                                 .epoch = epoch,
                                 .session_callbacks = make_session_callbacks(loop, [] {}),
                                 .caches = caches_,
-                                .on_results = make_result_callback(loop, reader_index + 1)});
+                                .read_on_worker = read_on_worker,
+                                .on_results = make_result_callback(loop)});
 }
 
 void StoreProxy::post_to_pool_loop(WorkerLoop& loop, Callback<> callback) const {
@@ -156,12 +166,15 @@ void StoreProxy::post_to_readers(const Function& function) {
   }
 }
 
-void StoreProxy::send_read_batch(size_t thread_index, ReadBatch batch) {
-  StoreThread& thread = thread_index == 0 ? worker_ : worker_.get_readers()[thread_index - 1];
-  thread.get_loop().post_to_worker([this, thread_index, batch = std::move(batch)] {
-    ReadExecutor& executor =
-        thread_index == 0 ? *backend_->executor : readers_[thread_index - 1]->get_executor();
-    executor.start_reads(batch);
+void StoreProxy::send_read_batch(ReadBatch batch) {
+  if (readers_.empty()) {
+    loop_.post_to_worker(
+        [this, batch = std::move(batch)] { backend_->executor->start_reads(batch); });
+    return;
+  }
+  const size_t index = read_batch_count_++ % readers_.size();
+  get_loop(index).post_to_worker([this, index, batch = std::move(batch)] {
+    readers_[index]->get_executor().start_reads(batch);
   });
 }
 
@@ -178,19 +191,13 @@ Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
 
 std::shared_ptr<const StoreProxy::PublishedStatus> StoreProxy::collect_status() {
   LogStore& store = *backend_->store;
-  if (!readers_.empty()) {
-    stripes::ArrayLayout layout = store.get_array().get_layout();
-    if (!backend_->layout || *backend_->layout != layout) {
-      backend_->layout = std::make_shared<stripes::ArrayLayout>(std::move(layout));
-    }
-  }
   return std::make_shared<PublishedStatus>(
       PublishedStatus{.sequence_number = ++backend_->status_count,
                       .usage = store.get_usage(),
                       .checkpoint_obstacle = store.get_checkpoint_obstacle(),
                       .redundancy = store.get_disk_manager().get_redundancy_status(),
                       .losses = store.get_loss_report(),
-                      .layout = backend_->layout});
+                      .layout = readers_.empty() ? nullptr : store.refresh_layout()});
 }
 
 void StoreProxy::publish_status() {
@@ -266,6 +273,10 @@ Task<Result<Bytes>> StoreProxy::read_metadata() {
 
 void StoreProxy::start_read(StoreRead read) { dispatcher_->start_read(std::move(read)); }
 
+void StoreProxy::start_read(size_t reader_index, const ReadView& view, StoreRead& read) {
+  readers_[reader_index]->start_read(view, read);
+}
+
 Task<Result<std::vector<BlockRange>>> StoreProxy::find_allocated_ranges(BlockRange range) {
   return run_task<Result<std::vector<BlockRange>>>(
       [range](LogStore& store) { return store.find_allocated_ranges(range); });
@@ -312,7 +323,7 @@ void StoreProxy::confirm_checkpoint() {
 }
 
 void StoreProxy::handle_disk_state_change() {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < environment_.pool.get_shelf_count(); ++index) {
     const ShelfSession& session = reservation_.get_session(index);
     loop_.post_to_worker([this, index, session] { backend_->disks.set_session(index, session); });
     post_to_readers([index, session](StoreReader& reader) {
@@ -358,6 +369,18 @@ Status StoreProxy::accept_replacement(DiskAddress disk, bool accepts_data_loss) 
   Status status;
   run_disk_command(
       [&](DiskManager& disks) { status = disks.accept_replacement(disk, accepts_data_loss); });
+  return status;
+}
+
+Status StoreProxy::add_shelf(size_t shelf_index) {
+  Status status;
+  run_disk_command([&](DiskManager& disks) { status = disks.add_shelf(shelf_index); });
+  return status;
+}
+
+Status StoreProxy::retire_shelf(size_t shelf_index) {
+  Status status;
+  run_disk_command([&](DiskManager& disks) { status = disks.retire_shelf(shelf_index); });
   return status;
 }
 

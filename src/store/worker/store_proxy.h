@@ -18,7 +18,7 @@ struct StoreCaches;
 // hosts' requests.
 // Status queries return what the worker last published: it does so after each checkpoint and each
 // change of a disk's state, and periodically. Only an operator's disk commands wait for the worker.
-class StoreProxy final : public Store, private DiskManager {
+class StoreProxy final : public Store, private DiskManager, private StoreReaders {
  public:
   // environment.disks is reservation. The environment's callbacks run on the pool's event loop.
   StoreProxy(StoreWorker& worker, ShelfReservation& reservation, StoreEnvironment environment);
@@ -34,7 +34,9 @@ class StoreProxy final : public Store, private DiskManager {
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
   void start_read(StoreRead read) override;
-  [[nodiscard]] size_t get_reader_count() const override { return readers_.size(); }
+  StoreReaders* find_readers() override {
+    return readers_.empty() ? nullptr : static_cast<StoreReaders*>(this);
+  }
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
@@ -64,7 +66,18 @@ class StoreProxy final : public Store, private DiskManager {
   [[nodiscard]] proto::RedundancyStatus get_redundancy_status() const override;
   Status fail_disk(DiskAddress disk) override;
   Status accept_replacement(DiskAddress disk, bool accepts_data_loss) override;
+  Status add_shelf(size_t shelf_index) override;
+  Status retire_shelf(size_t shelf_index) override;
   void start_scrub() override;
+
+  [[nodiscard]] size_t get_count() const override { return readers_.size(); }
+  [[nodiscard]] WorkerLoop& get_loop(size_t reader_index) const override {
+    return worker_.get_readers()[reader_index].get_loop();
+  }
+  [[nodiscard]] const ReadView& get_view() const override { return dispatcher_->get_view(); }
+  void pin_view(const ReadView& view) override { dispatcher_->pin_view(view); }
+  void unpin_view(const ReadView& view) override { dispatcher_->unpin_view(view); }
+  void start_read(size_t reader_index, const ReadView& view, StoreRead& read) override;
 
   // Starts a task on the worker, and returns its result.
   template <typename T>
@@ -74,7 +87,7 @@ class StoreProxy final : public Store, private DiskManager {
   void run_disk_command(absl::FunctionRef<void(DiskManager&)> command);
   void set_status(std::shared_ptr<const PublishedStatus> status);
   void switch_view(std::shared_ptr<const ReadView> view);
-  void send_read_batch(size_t thread_index, ReadBatch batch);
+  void send_read_batch(ReadBatch batch);
   // Calls a copy of function with each StoreReader, on that reader's thread.
   template <typename Function>
   void post_to_readers(const Function& function);
@@ -83,7 +96,7 @@ class StoreProxy final : public Store, private DiskManager {
   void post_to_pool_loop(WorkerLoop& loop, Callback<> callback) const;
   DelegatedShelfSessions::Callbacks make_session_callbacks(WorkerLoop& loop,
                                                            Callback<> on_disk_state_change);
-  Callback<ReadBatch> make_result_callback(WorkerLoop& loop, size_t thread_index);
+  Callback<ReadBatch> make_result_callback(WorkerLoop& loop);
   void create_reader(size_t reader_index, Epoch epoch);
 
   // The remaining methods run on the worker.
@@ -105,7 +118,8 @@ class StoreProxy final : public Store, private DiskManager {
   std::shared_ptr<StoreCaches> caches_;
   std::unique_ptr<Backend> backend_;                   // Only for the worker.
   std::vector<std::unique_ptr<StoreReader>> readers_;  // Each is only for its own thread.
-  std::optional<ReadDispatcher> dispatcher_;           // Until close().
+  size_t read_batch_count_ = 0;
+  std::optional<ReadDispatcher> dispatcher_;  // Until close().
   // The used space changes at the moment of confirm_checkpoint().
   std::shared_ptr<const ReadView> confirmed_view_ = std::make_shared<ReadView>();
   std::shared_ptr<const ReadView> unconfirmed_view_;

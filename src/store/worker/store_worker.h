@@ -2,6 +2,7 @@
 
 #include "base/task.h"
 #include "shelf/client/shelf_client.h"
+#include "store/host_latencies.h"
 #include "store/store.h"
 
 namespace pairstore {
@@ -15,9 +16,11 @@ class StoreThread {
     Task<> cache_release_task;
   };
 
-  StoreThread(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) : loop_(std::move(loop)) {
-    loop_->post_to_worker([this, pool] {
-      state_.shelves = connect_to_shelves(loop_->get_runtime(), pool, std::nullopt);
+  StoreThread(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool,
+              ShelfRole role = ShelfRole::kTransfer)
+      : loop_(std::move(loop)) {
+    loop_->post_to_worker([this, pool, role] {
+      state_.shelves = connect_to_shelves(loop_->get_runtime(), pool, std::nullopt, role);
     });
   }
   StoreThread(const StoreThread&) = delete;
@@ -41,16 +44,20 @@ class StoreWorker : public StoreThread {
   using StoreThread::StoreThread;
 
   // Threads are added before any store uses the worker.
-  void add_encoder(std::unique_ptr<WorkerLoop> loop) { encoders_.push_back(std::move(loop)); }
+  void add_encoder(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) {
+    encoders_.emplace_back(std::move(loop), pool);
+  }
   void add_reader(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) {
-    readers_.emplace_back(std::move(loop), pool);
+    readers_.emplace_back(std::move(loop), pool, ShelfRole::kDataReads);
   }
   [[nodiscard]] std::deque<StoreThread>& get_readers() { return readers_; }
-  [[nodiscard]] EncoderThreads get_encoder_threads() const { return {encoders_, &get_loop()}; }
+  [[nodiscard]] std::deque<StoreThread>& get_encoders() { return encoders_; }
+  [[nodiscard]] HostLatencies& get_host_latencies() { return host_latencies_; }
 
  private:
+  HostLatencies host_latencies_;
   std::deque<StoreThread> readers_;
-  std::vector<std::unique_ptr<WorkerLoop>> encoders_;
+  std::deque<StoreThread> encoders_;
 };
 
 }  // namespace pairstore

@@ -14,14 +14,11 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kMaxFileSize = 100 * kMiB;
-constexpr size_t kRotatedFileCount = 20;
-// Above that of any record. An API request has at most 64 KiB, which JSON can escape.
-constexpr size_t kMaxLineSize = kMiB;
 // Of the random part of a token. No valid name is this long.
 constexpr size_t kTokenDigitCount = 64;
 
 std::string format_line(const Json& record) {
-  Json line{{"time", absl::FormatTime("%FT%H:%M:%E6SZ", absl::Now(), absl::UTCTimeZone())}};
+  Json line{{"time", format_audit_time(absl::Now())}};
   line.update(record);
   return mask_tokens(format_json(line));
 }
@@ -31,13 +28,13 @@ bool truncate_partial_line(const std::string& path) {
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
   if (error) return false;
-  std::string tail(std::min<uint64_t>(size, kMaxLineSize), '\0');
+  std::string tail(std::min<uint64_t>(size, kMaxAuditLineSize), '\0');
   std::ifstream file(path, std::ios::binary);
   file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
   const size_t newline_index = tail.rfind('\n');
   const size_t partial_size =
       tail.size() - (newline_index == std::string::npos ? 0 : newline_index + 1);
-  if (!file || partial_size == 0 || partial_size == kMaxLineSize) return false;
+  if (!file || partial_size == 0 || partial_size == kMaxAuditLineSize) return false;
   std::filesystem::resize_file(path, size - partial_size, error);
   return !error;
 }
@@ -72,7 +69,7 @@ class AuditLog::File {
  private:
   void open_sink() {
     sink_ = std::make_unique<spdlog::sinks::rotating_file_sink_st>(path_, kMaxFileSize,
-                                                                   kRotatedFileCount);
+                                                                   kRotatedAuditFileCount);
     sink_->set_pattern("%v");
   }
 
@@ -94,6 +91,10 @@ class AuditLog::File {
   std::unique_ptr<spdlog::sinks::sink> sink_;  // Null after a failure.
   uint64_t omitted_count_ = 0;
 };
+
+std::string format_audit_time(absl::Time time) {
+  return absl::FormatTime("%FT%H:%M:%E6SZ", time, absl::UTCTimeZone());
+}
 
 std::string mask_tokens(std::string text) {
   for (auto first = text.begin(); first != text.end();) {

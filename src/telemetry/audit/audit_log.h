@@ -1,10 +1,20 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <memory>
 
+#include "base/types.h"
 #include "protocol/api/json.h"
 
 namespace pairstore {
+
+inline constexpr size_t kRotatedAuditFileCount = 20;
+// Above that of any record. An API request has at most 64 KiB, which JSON can escape.
+inline constexpr size_t kMaxAuditLineSize = kMiB;
+
+// Returns a record's member "time". The order of two results is that of their times.
+std::string format_audit_time(absl::Time time);
 
 // Overwrites whatever looks like a token. A user can give a token where its name belongs.
 std::string mask_tokens(std::string text);

@@ -7,6 +7,8 @@ constexpr size_t kMaxQueuedEventCount = 65'536;
 
 Json describe_event(const AuditEvent& event) {
   Json record{{"principal", event.user_name}, {"pool", event.pool_name}, {"action", event.action}};
+  if (!event.client_user.empty()) record["user"] = event.client_user;
+  if (!event.command.empty()) record["command"] = event.command;
   if (!event.result) record["error"] = event.result.error().message;
   return record;
 }

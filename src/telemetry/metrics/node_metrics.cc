@@ -3,6 +3,7 @@
 #include "protocol/disk_health.h"
 #include "protocol/latency_buckets.h"
 #include "protocol/pool_space.h"
+#include "protocol/replication_rules.h"
 #include "store/disk_manager.h"
 
 namespace pairstore {
@@ -60,6 +61,9 @@ void add_disk_metrics(const PoolLocator& pool, const proto::RedundancyStatus& re
                       progress->total_bytes(), {{"task", task}});
     metrics.add_gauge("pool_task_completed_bytes", "Progress of the running rebuild or scrub.",
                       progress->completed_bytes(), {{"task", task}});
+    metrics.add_gauge("pool_task_limit_bytes_per_second",
+                      "Rate limit of the running rebuild or scrub.",
+                      progress->max_bytes_per_second(), {{"task", task}});
   }
   metrics.add_gauge("pool_unprotected_bytes", "Data that one more disk loss would destroy.",
                     redundancy.unprotected_bytes());
@@ -97,6 +101,47 @@ void add_host_path_metrics(const PoolLocator& pool, const proto::PoolStatus& sta
   }
 }
 
+void add_protection_metrics(const proto::ProtectionStatus& status, MetricSet& metrics) {
+  metrics.add_gauge("pool_deleted_volumes", "Volumes that can be undeleted.",
+                    status.deleted_volume_count());
+  metrics.add_counter("pool_early_purges_total",
+                      "Deleted volumes that the pool purged before their retention ended.",
+                      status.early_purge_count());
+  metrics.add_gauge("pool_locked_snapshots", "Snapshots that cannot be deleted.",
+                    status.locked_snapshot_count());
+  metrics.add_gauge("pool_schedules", "Snapshot schedules.", status.schedule_count());
+  metrics.add_gauge("pool_overdue_schedules", "Schedules whose current run is late.",
+                    status.overdue_schedule_count());
+  metrics.add_counter("pool_missed_schedule_runs_total",
+                      "Periods in which a schedule took no snapshot.", status.missed_run_count());
+}
+
+// The names of replications can reveal those of volumes, so they are no labels.
+void add_replication_metrics(const proto::ProtectionStatus& status, MetricSet& metrics) {
+  const auto& replications = status.replications();
+  uint64_t max_lag_milliseconds = 0;
+  uint64_t sent_bytes = 0;
+  for (const proto::ReplicationStatus& replication : replications) {
+    max_lag_milliseconds = std::max(max_lag_milliseconds, replication.lag_milliseconds());
+    sent_bytes += replication.report().sent_bytes();
+  }
+  const auto is_late = [](const proto::ReplicationStatus& replication) {
+    return is_replication_late(replication.lag_milliseconds(), replication.interval_seconds());
+  };
+  metrics.add_gauge("pool_replications", "Replications that the pool sends or receives.",
+                    replications.size());
+  metrics.add_gauge("pool_replication_lag_seconds",
+                    "The age of the oldest of their recovery points.",
+                    static_cast<double>(max_lag_milliseconds) / std::milli::den);
+  metrics.add_gauge("pool_late_replications", "Those whose lag exceeds two intervals and a minute.",
+                    std::ranges::count_if(replications, is_late));
+  metrics.add_gauge(
+      "pool_replications_with_two_sources", "Those whose volumes can be written at both sites.",
+      std::ranges::count_if(replications, has_two_sources, &proto::ReplicationStatus::report));
+  metrics.add_counter("pool_replication_sent_bytes_total", "Data that replicas have acknowledged.",
+                      sent_bytes);
+}
+
 void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                        MetricSet& metrics) {
   const proto::MailboxRecord& record = status.record();
@@ -126,6 +171,12 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                     static_cast<double>(status.provisioned_sector_count()) * kSectorSize);
   metrics.add_gauge("pool_snapshot_bytes", "Space that only one snapshot holds.",
                     space.snapshot_bytes());
+  metrics.add_gauge("pool_deleted_bytes", "Space that only one deleted volume holds.",
+                    space.deleted_bytes());
+  add_protection_metrics(status.protection(), metrics);
+  add_replication_metrics(status.protection(), metrics);
+  metrics.add_gauge("pool_key_rotation_pending", "1 from the start of a key rotation to its end.",
+                    status.is_key_rotation_pending());
   metrics.add_gauge("pool_full", "1 if writes that need additional space are refused.",
                     space.is_full());
   metrics.add_gauge("pool_yielding_limits",
@@ -184,6 +235,7 @@ void add_controller_metrics(const PoolLocator& pool, const proto::PoolStatus& st
   metrics.add_gauge("pool_mirror_impaired", "1 if the partner or the pair link is lossy or slow.",
                     !status.health().mirror_impairment().empty());
   for (int index = 0; index < status.shelves_size(); ++index) {
+    if (status.shelves(index) == proto::PoolStatus::SHELF_STATE_UNUSED) continue;
     metrics.add_gauge("pool_shelf_up", "1 if the shelf is reachable and needs no repair.",
                       status.shelves(index) == proto::PoolStatus::SHELF_STATE_UP,
                       {{"shelf", pool.get_pair().shelves[index].name}});
@@ -197,8 +249,15 @@ void add_shelf_metrics(const ShelfStatistics& statistics, MetricSet& metrics) {
                     statistics.reserved_epoch);
   metrics.add_gauge("shelf_failed_disks", "Unusable mailbox, log and data disks.",
                     statistics.failed_disk_count);
+  metrics.add_gauge("shelf_has_devices", "1 if the data disks are block devices.",
+                    statistics.spare_count.has_value());
+  metrics.add_gauge("shelf_spare_devices", "Spare devices that the pool may take.",
+                    statistics.spare_count.value_or(0));
   metrics.add_counter("shelf_requests_total", "Requests answered, including heartbeats.",
                       statistics.reply_count);
+  metrics.add_counter("shelf_data_thread_requests_total",
+                      "Requests that data threads have executed.",
+                      statistics.data_thread_reply_count);
   metrics.add_counter("shelf_request_errors_total", "Requests that failed or were fenced.",
                       statistics.error_count);
   metrics.add_counter("shelf_read_bytes_total", "Length of disk reads.", statistics.read_bytes);

@@ -2,7 +2,7 @@
 import { confirmAction, renderField } from "./action_dialog.js";
 import { sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatSize } from "./format.js";
+import { SECONDS_PER_DAY, formatInterval, formatSize } from "./format.js";
 
 const SIZE_UNITS = { MiB: 2 ** 20, GiB: 2 ** 30, TiB: 2 ** 40 };
 
@@ -10,9 +10,9 @@ const SIZE_UNITS = { MiB: 2 ** 20, GiB: 2 ** 30, TiB: 2 ** 40 };
  * @param {string} label
  * @param {string} name
  */
-function renderNameField(label, name) {
+function renderNameField(label, name, value = "") {
   return renderField(label, createElement("input",
-    { name, required: true, autocomplete: "off", autocapitalize: "none" }));
+    { name, value, required: true, autocomplete: "off", autocapitalize: "none" }));
 }
 
 /**
@@ -44,6 +44,11 @@ function getText(values, name) {
   return String(values.get(name)).trim();
 }
 
+/** @param {boolean} isReadOnly */
+function formatMode(isReadOnly) {
+  return isReadOnly ? "read-only" : "read-write";
+}
+
 /** @param {string} name */
 function getVolumePath(name) {
   return `/v1/volumes/${encodeURIComponent(name)}`;
@@ -69,7 +74,10 @@ export function confirmFailover(operation, controllerName) {
   });
 }
 
-/** @type {Record<string, (volumeName: string) => Action>} By the name of the control. */
+/**
+ * By the name of the control.
+ * @type {Record<string, (volumeName: string, sizeBytes?: number) => Action>}
+ */
 export const VOLUME_ACTIONS = {
   create: () => ({
     label: "Create a volume",
@@ -85,9 +93,10 @@ export const VOLUME_ACTIONS = {
       return `Created ${volume.name} in ${volume.pool}.`;
     },
   }),
-  resize: (name) => ({
+  resize: (name, sizeBytes = 0) => ({
     label: `Resize ${name}`,
-    description: "A volume can only grow. Afterwards, grow its file system on the host.",
+    description: (sizeBytes > 0 ? `It has ${formatSize(sizeBytes)}. ` : "") +
+      "A volume can only grow. Afterwards, grow its file system on the host.",
     fields: [renderSizeField()],
     async execute(values) {
       const volume = await sendRequest("PUT", `${getVolumePath(name)}/size`,
@@ -98,12 +107,23 @@ export const VOLUME_ACTIONS = {
   map: (name) => ({
     label: `Map ${name}`,
     description: "The host gets access to the volume's data. It must be registered.",
-    fields: [renderNameField("Host", "host"), renderCheckbox("Read-only", "read_only")],
+    fields: [renderNameField("Host", "host"), renderCheckbox("Read-only", "read_only"),
+      renderCheckbox("Change an existing mapping", "is_change_confirmed")],
     async execute(values) {
       const host = getText(values, "host");
-      await sendRequest("PUT", `${getVolumePath(name)}/hosts/${encodeURIComponent(host)}`,
-        { read_only: values.has("read_only") });
-      return `Mapped ${name} to ${host}.`;
+      const isReadOnly = values.has("read_only");
+      /** @type {Volume} */
+      const volume = await sendRequest("GET", getVolumePath(name));
+      const existing = volume.hosts.find((mapping) => mapping.name === host);
+      if (existing && existing.read_only !== isReadOnly && !values.has("is_change_confirmed")) {
+        throw new Error(`${name} is mapped ${formatMode(existing.read_only)} to ${host}. To make ` +
+          `it ${formatMode(isReadOnly)}, select "Change an existing mapping".`);
+      }
+      await sendRequest("PUT", `${getVolumePath(name)}/hosts/${encodeURIComponent(host)}`, {
+        read_only: isReadOnly,
+        allow_duplicate_writes: !isReadOnly && existing?.allow_duplicate_writes === true,
+      });
+      return `Mapped ${name} to ${host}, ${formatMode(isReadOnly)}.`;
     },
   }),
   snapshot: (name) => ({
@@ -114,6 +134,34 @@ export const VOLUME_ACTIONS = {
       const snapshotName = getText(values, "name");
       await sendRequest("POST", "/v1/snapshots", { name: snapshotName, volumes: [name] });
       return `Created ${name}@${snapshotName}.`;
+    },
+  }),
+};
+
+export const PROTECTION_ACTIONS = {
+  /** @type {(volumeName: string, name: string) => Action} */
+  lock: (volumeName, name) => ({
+    label: `Lock ${volumeName}@${name}`,
+    description: "Nobody can delete the snapshot or shorten its lock, even if the pool fills up.",
+    fields: [renderField("Days",
+      createElement("input", { name: "days", type: "number", min: 1, max: 365, required: true }))],
+    async execute(values) {
+      const seconds = Number(values.get("days")) * SECONDS_PER_DAY;
+      await sendRequest("POST", "/v1/snapshots/lock",
+        { name, volumes: [volumeName], lock_seconds: seconds });
+      return `Locked ${volumeName}@${name} for ${formatInterval(seconds)}.`;
+    },
+  }),
+  /** @type {(uuid: string, formerName: string) => Action} */
+  undelete: (uuid, formerName) => ({
+    label: `Undelete ${formerName}`,
+    description: "The volume returns with its data and mappings. Attach it again afterwards.",
+    fields: [renderNameField("Name", "name", formerName)],
+    async execute(values) {
+      const volume = await sendRequest("POST",
+        `/v1/deleted-volumes/${encodeURIComponent(uuid)}/undelete`,
+        { name: getText(values, "name") });
+      return `Restored ${volume.name} in ${volume.pool}.`;
     },
   }),
 };

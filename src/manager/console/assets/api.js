@@ -46,10 +46,10 @@ export async function sendRequest(method, path, requestBody) {
   const body = await response.json().catch(reportSilence);
   if (response.ok) return body;
   if (response.status === UNAUTHORIZED_STATUS) {
-    throw new AuthenticationError("The token is wrong or has been revoked.");
+    throw new AuthenticationError("The token is wrong or has been revoked, or has expired.");
   }
   if (response.status >= FIRST_SERVER_ERROR_STATUS) throw new UnknownOutcomeError(body.message);
-  throw new Error(body.message);
+  throw new Error(method === "GET" ? body.message : `Refused: ${body.message}`);
 }
 
 /** @param {unknown} error */

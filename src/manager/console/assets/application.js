@@ -12,6 +12,9 @@ import { LoadHistory } from "./load_history.js";
 import { createLoadPage } from "./load_page.js";
 import { createOverviewPage } from "./overview_page.js";
 import { createPairPage } from "./pair_page.js";
+import {
+  createDeletedVolumesPage, createReplicationsPage, createSchedulesPage, createSnapshotsPage,
+} from "./protection_pages.js";
 import { createVolumesPage } from "./volumes_page.js";
 
 const REFRESH_INTERVAL_MS = 2000;
@@ -22,6 +25,9 @@ const PAGE_FACTORIES = new Map([
   ["takeovers", createTakeoversPage],
   ["events", createEventsPage],
   ["volumes", createVolumesPage],
+  ["deleted", createDeletedVolumesPage],
+  ["schedules", createSchedulesPage],
+  ["replications", createReplicationsPage],
   ["hosts", createHostsPage],
   ["load", createLoadPage],
   ["capacity", createCapacityPage],
@@ -37,6 +43,7 @@ function parseLocation() {
 /** @returns {Page} */
 function createCurrentPage() {
   const { section, name } = parseLocation();
+  if (section === "volumes" && name) return createSnapshotsPage(name);
   const createPage = PAGE_FACTORIES.get(section);
   if (createPage) return createPage();
   return name ? createPairPage(name) : createOverviewPage();
@@ -128,7 +135,8 @@ export class Application {
   }
 
   getActionObstacle() {
-    if (this.session.role !== "administrator") return "This token is read-only";
+    if (this.session.role === "backup") return "This token is only for backups";
+    if (this.session.role === "read-only") return "This token is read-only";
     return this.getStaleReason() && "The data is stale";
   }
 

@@ -1,12 +1,13 @@
 import { renderBadge, renderHeading, renderPairLink, renderUsage } from "./components.js";
-import { formatCount, formatSize } from "./format.js";
+import { SECONDS_PER_DAY, formatSize, formatTimeSpan } from "./format.js";
 import { hasUsage } from "./health.js";
 import { compareNames, handleListControl, renderList, renderSearchInput } from "./list_view.js";
 
 /** @param {Pool} pool */
 function renderForecast(pool) {
   if (pool.full) return renderBadge("critical", "full");
-  return pool.days_until_full === null ? "no estimate" : formatCount(pool.days_until_full);
+  if (pool.days_until_full === null) return "no estimate";
+  return formatTimeSpan(pool.days_until_full * SECONDS_PER_DAY);
 }
 
 /**
@@ -35,7 +36,7 @@ const COLUMNS = [
   createUsageColumn("Reserved", (pool) => pool.reserved_bytes),
   createUsageColumn("Snapshots", (pool) => pool.snapshot_bytes),
   createUsageColumn("Provisioned", (pool) => pool.provisioned_bytes),
-  createUsageColumn("Days until full",
+  createUsageColumn("Full in",
     (pool) => (pool.days_until_full === null ? Number.MAX_VALUE : pool.days_until_full),
     renderForecast),
 ];

@@ -92,6 +92,12 @@ export function renderPairLink(pairName, text) {
   return createElement("a", { href: getPairUrl(pairName) }, text);
 }
 
+/** @param {string} volumeName */
+export function renderSnapshotsLink(volumeName) {
+  return createElement("a", { href: `#/volumes/${encodeURIComponent(volumeName)}` },
+    createElement("bdi", {}, volumeName));
+}
+
 /**
  * @param {string} title
  * @param {Content[]} contents

@@ -48,7 +48,23 @@ export function setText(selector, text) {
  * @param {Content[]} contents
  */
 export function updateChildren(parent, contents) {
+  const focused = document.activeElement;
+  const target = focused && parent.contains(focused) && describeRowTarget(focused);
   copyChildren(createElement("div", {}, ...contents), parent);
+  if (!target || (focused.isConnected && describeRowTarget(focused) === target)) return;
+  // The rows have shifted, so that node now acts on another one.
+  const successor = [...parent.querySelectorAll("tbody :is(a, button)")]
+    .find((element) => describeRowTarget(element) === target) || parent;
+  if (successor instanceof HTMLElement) successor.focus({ preventScroll: true });
+}
+
+/**
+ * Returns what a link or a button in a table's row acts on, and otherwise an empty string.
+ * @param {Element} element
+ */
+function describeRowTarget(element) {
+  if (!element.matches("tbody :is(a, button)")) return "";
+  return ["href", "data-control", "value"].map((name) => element.getAttribute(name)).join(" ");
 }
 
 /**

@@ -4,13 +4,20 @@ import { formatPercent, formatSize } from "./format.js";
 /** @type {Problem} */
 const READY = { severity: "ok", label: "Takeover ready", reason: "" };
 
+/** @param {Pool} pool */
+function getOfflineAdvice({ reason }) {
+  return reason.startsWith("both controllers are down")
+    ? "Start both controllers, and the pools return by themselves with every acknowledged write"
+    : "See \"Offline pools\" in the runbook";
+}
+
 /**
  * In order of urgency. Each rule returns the reason, or false, for each part of a pair.
  * @type {[Severity, string, (pair: Pair) => (string | false)[]][]}
  */
 const RULES = [
   ["critical", "Offline", ({ pools }) => pools.map((pool) =>
-    pool.state === "offline" && pool.reason)],
+    pool.state === "offline" && `${pool.reason}. ${getOfflineAdvice(pool)}`)],
   ["critical", "Checkpoints fail", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && pool.checkpoint_obstacle)],
   ["critical", "Takeover impossible", ({ pools, controllers }) => pools
@@ -51,6 +58,11 @@ const RULES = [
   ["warning", "Nearly full", ({ pools }) => pools.map((pool) => pool.nearly_full &&
     `${pool.name} is ` +
     `${formatPercent((pool.used_bytes + pool.reserved_bytes) / pool.capacity_bytes)} full`)],
+  ["warning", "Schedule overdue", ({ pools }) => pools.flatMap((pool) =>
+    pool.protection.overdue_schedules.map(({ name, reason }) => `${name}: ${reason}`))],
+  ["warning", "Replication late", ({ pools }) => pools.flatMap((pool) =>
+    pool.protection.late_replications.map((replication) =>
+      `${replication.name}: ${replication.reason || `${replication.lag_seconds} s behind`}`))],
   ["warning", "Taken over", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && pool.current_owner !== pool.home_owner &&
     `${pool.current_owner} serves for ${pool.home_owner} until giveback`)],

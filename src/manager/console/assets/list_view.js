@@ -16,7 +16,7 @@ export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
  * @property {(first: Row, second: Row) => number} [compare] The first column's breaks ties.
  */
 
-function readView() {
+export function readView() {
   const parameters = new URLSearchParams(location.hash.split("?")[1]);
   return {
     search: parameters.get("search") || "",

@@ -34,7 +34,8 @@ function renderPools(pools) {
         ? pool.current_owner
         : renderBadge("warning", pool.current_owner || "unknown"),
       pool.epoch === 0 ? "–" : String(pool.epoch),
-      renderState(pool.epoch === 0 ? "unknown" : pool.mirror_state),
+      // The record of an offline pool tells only the mirror's last state.
+      renderState(pool.state === "offline" || pool.epoch === 0 ? "unknown" : pool.mirror_state),
       ...!hasUsage(pool) ? ["unknown", "unknown", "unknown"] : [
         renderUsage(pool.journal_used_bytes, pool.journal_size_bytes),
         renderUsage(pool.used_bytes, pool.capacity_bytes),

@@ -3,7 +3,7 @@ import { VOLUME_ACTIONS } from "./actions.js";
 import { getErrorMessage, sendRequest } from "./api.js";
 import {
   renderActionButton, renderGauge, renderHeading, renderIncompleteNotices, renderMutedText,
-  renderPairLink, renderState,
+  renderPairLink, renderSnapshotsLink, renderState,
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatSize } from "./format.js";
@@ -30,7 +30,7 @@ function listColumns(pools, actionObstacle) {
   return [{
     heading: "Volume",
     compare: (first, second) => compareNames(first.name, second.name),
-    renderCell: ({ name }) => createElement("bdi", {}, name),
+    renderCell: ({ name }) => renderSnapshotsLink(name),
   }, {
     heading: "Size",
     compare: (first, second) => first.size_bytes - second.size_bytes,
@@ -52,8 +52,9 @@ function listColumns(pools, actionObstacle) {
     renderCell: renderFromPool((pool) => renderState(pool.state)),
   }, {
     heading: "Hosts",
-    renderCell: renderIfKnown(({ hosts }) =>
-      createElement("span", { class: "names" }, hosts.map(({ name }) => name).join(", ") || "–")),
+    renderCell: renderIfKnown(({ hosts }) => createElement("span", { class: "names" },
+      hosts.map((host) => host.read_only ? `${host.name} (read-only)` : host.name).join(", ") ||
+        "–")),
   }, {
     heading: "Actions",
     renderCell: ({ name }) => createElement("div", { class: "toolbar", tabindex: -1 },
@@ -95,7 +96,8 @@ export function createVolumesPage() {
         handleListControl(name, value);
         return;
       }
-      const action = VOLUME_ACTIONS[name](value);
+      const action = VOLUME_ACTIONS[name](value,
+        volumes?.find((volume) => volume.name === value)?.size_bytes);
       confirmAction({
         ...action,
         execute: (values) => action.execute(values).finally(expireListing),

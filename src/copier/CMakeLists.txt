@@ -1,0 +1,1 @@
+pairstore_add_library(copier pairstore_host_client)

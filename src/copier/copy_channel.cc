@@ -1,0 +1,98 @@
+#include "copier/copy_channel.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxStreamCount = 16;
+// What a PoolClient sends without a reply.
+constexpr uint64_t kWindowBytesPerStream = 4 * kMiB;
+constexpr size_t kWindowRequestsPerStream = 512;
+// For the data that is being read.
+constexpr uint64_t kSourceWindowBytes = 4 * kMiB;
+// The source's hosts wait behind these.
+constexpr size_t kMaxReadCount = 64;
+
+}  // namespace
+
+CopyChannel::CopyChannel(Clock& clock, PoolClient& source, PoolClient& destination,
+                         ClientFactory create_stream)
+    : source_(source),
+      destination_(destination),
+      create_stream_(std::move(create_stream)),
+      stream_limit_(create_stream_ ? kMaxStreamCount : 1),
+      condition_(clock) {
+  if (!create_stream_) streams_.push_back({.client = destination});
+}
+
+bool CopyChannel::has_failed() const {
+  return source_.get_statistics().has_failed || destination_.get_statistics().has_failed ||
+         std::ranges::any_of(streams_, [](const DestinationStream& stream) {
+           return stream.client.get_statistics().has_failed;
+         });
+}
+
+bool CopyChannel::has_window(size_t request_count, uint64_t buffered_bytes) const {
+  const auto copy_count = static_cast<size_t>(busy_token_.use_count() - 1);
+  return read_count_ < kMaxReadCount &&
+         request_count * copy_count <= stream_limit_ * kWindowRequestsPerStream &&
+         buffered_bytes * copy_count <=
+             (stream_limit_ * kWindowBytesPerStream) + kSourceWindowBytes;
+}
+
+void CopyChannel::copy_range(VolumeId source_id, VolumeId destination_id, uint64_t offset,
+                             uint64_t length, Callback<Status> on_complete) {
+  auto buffer = std::make_unique<UninitializedBytes>(length);
+  const MutableByteSpan data = buffer->get_bytes();
+  ++read_count_;
+  source_.read(source_id, offset, data,
+               [=, this, buffer = std::move(buffer),
+                on_complete = std::move(on_complete)](Status status) mutable {
+                 --read_count_;
+                 if (status) {
+                   write_buffer(destination_id, offset, std::move(buffer), std::move(on_complete));
+                 } else {
+                   on_complete(std::move(status));
+                 }
+                 condition_.notify_all();
+               });
+}
+
+void CopyChannel::write_buffer(VolumeId destination_id, uint64_t offset,
+                               std::unique_ptr<UninitializedBytes> buffer,
+                               Callback<Status> on_complete) {
+  const ByteSpan data = buffer->get_bytes();
+  DestinationStream& stream = select_stream();
+  stream.unanswered_bytes += data.size();
+  stream.client.write(destination_id, offset, data,
+                      [this, &stream, buffer = std::move(buffer),
+                       on_complete = std::move(on_complete)](Status status) mutable {
+                        stream.unanswered_bytes -= buffer->get_bytes().size();
+                        on_complete(std::move(status));
+                        condition_.notify_all();
+                      });
+}
+
+void CopyChannel::zero_range(VolumeId destination_id, uint64_t offset, uint64_t length,
+                             Callback<Status> on_complete) {
+  select_stream().client.zero(destination_id, offset, length,
+                              [this, on_complete = std::move(on_complete)](Status status) mutable {
+                                on_complete(std::move(status));
+                                condition_.notify_all();
+                              });
+}
+
+// Filling the streams in order lets consecutive small writes share a system call.
+CopyChannel::DestinationStream& CopyChannel::select_stream() {
+  for (DestinationStream& stream : streams_) {
+    if (stream.unanswered_bytes < kWindowBytesPerStream / 2) return stream;
+  }
+  if (streams_.size() == stream_limit_) {
+    return *std::ranges::min_element(streams_, {}, &DestinationStream::unanswered_bytes);
+  }
+  std::unique_ptr<PoolClient> client = create_stream_();
+  streams_.push_back({.client = *client});
+  streams_.back().owned_client = std::move(client);
+  return streams_.back();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "frontend/active_threads.h"
+#include "frontend/front_end_thread.h"
+#include "runtime/clock.h"
+
+namespace pairstore {
+
+// Decides which thread runs each host connection of a pool. Idle connections are spread over all
+// front-end threads, so that a sudden load has them all, and busy ones evenly over the
+// ActiveThreads. While one thread suffices for the pool, its active
+// connections run on its loop, which saves two hand-offs per request.
+class ConnectionPlacer {
+ public:
+  // The index of a front-end thread, or nullopt for the pool's loop.
+  using Location = std::optional<size_t>;
+
+  // A connection's entry. It must not outlive its ConnectionPlacer.
+  class Placement {
+   public:
+    // try_move runs from a timer, and must not destroy a Placement. It returns false if the
+    // connection cannot move now.
+    Placement(ConnectionPlacer& placer, std::function<bool(Location)> try_move);
+    Placement(const Placement&) = delete;
+    Placement& operator=(const Placement&) = delete;
+    ~Placement();
+
+    // Where the connection is, or is moving to.
+    [[nodiscard]] Location get_location() const { return location_; }
+    // Call for each request but a keepalive, with the bytes that it and its reply transfer.
+    void record_request(uint64_t bytes) {
+      if (!entry_) entry_ = placer_.placements_.insert(placer_.placements_.end(), this);
+      new_load_ += bytes + kRequestLoad;
+      placer_.record_load(bytes + kRequestLoad);
+    }
+
+   private:
+    friend class ConnectionPlacer;
+
+    ConnectionPlacer& placer_;
+    std::function<bool(Location)> try_move_;
+    std::optional<std::list<Placement*>::iterator> entry_;
+    Location location_;
+    int64_t load_ = 0;      // A moving sum, as of the last tick.
+    int64_t new_load_ = 0;  // Since then.
+    // Since it last moved or was idle. A connection with little load is not worth a move.
+    int64_t total_load_ = 0;
+    bool has_moved_for_load_ = false;  // It is spread again once it is idle.
+    TimePoint active_time_;
+  };
+
+  // If is_forced, the connections stay on all of the threads under any load.
+  ConnectionPlacer(Clock& clock, std::span<const FrontEndThread> threads, bool is_forced);
+  ConnectionPlacer(const ConnectionPlacer&) = delete;
+  ConnectionPlacer& operator=(const ConnectionPlacer&) = delete;
+  ~ConnectionPlacer() = default;
+
+ private:
+  // A request costs a thread about as much as so many transferred bytes.
+  static constexpr int64_t kRequestLoad = 8 * kKiB;
+
+  void record_load(int64_t load) {
+    burst_credit_ -= load;
+    if (burst_credit_ < 0 || !is_ticking_) update_burst_credit();
+  }
+  void update_burst_credit();
+  void handle_tick();
+  void update_loads();
+  void update_locations();
+  // Returns false if no connection has moved.
+  bool balance_threads();
+  [[nodiscard]] size_t find_least_loaded_thread() const;
+  [[nodiscard]] size_t find_thread_with_fewest_connections() const;
+  bool move_connection(Placement& placement, Location location);
+  void add_to_location(const Placement& placement, int sign);
+
+  Clock& clock_;
+  std::span<const FrontEndThread> threads_;
+  bool is_forced_;
+  ActiveThreads active_threads_;
+  std::list<Placement*> placements_;        // Without the idle ones, so that those cost no time.
+  std::vector<int64_t> connection_counts_;  // By thread.
+  std::vector<int64_t> own_loads_;          // This pool's part of each thread's load.
+  int64_t inline_count_ = 0;
+  // A token bucket. When it is empty, the pool needs more than its loop until overload_end_time_.
+  int64_t burst_credit_ = 0;
+  TimePoint credit_time_;
+  TimePoint overload_end_time_;
+  bool is_ticking_ = false;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,154 @@
+#include "ha/mirror/mirror_connection.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+void send_append_frame(Connection& connection, const MirrorAppend& append, ByteSpan bytes) {
+  connection.send_frame(FrameType::kMirrorAppend, {view_struct_bytes(append), bytes});
+}
+
+}  // namespace
+
+MirrorConnection::MirrorConnection(Runtime& runtime, JournalRing& ring,
+                                   std::unique_ptr<Connection> connection,
+                                   ConnectionCallbacks callbacks)
+    : runtime_(runtime),
+      ring_(ring),
+      callbacks_(std::make_shared<ConnectionCallbacks>(std::move(callbacks))) {
+  set_local_connection(std::move(connection));
+}
+
+MirrorConnection::~MirrorConnection() {
+  if (thread_ == nullptr) return;
+  thread_->post_to_worker([remote = std::move(remote_)]() mutable { remote.reset(); });
+}
+
+void MirrorConnection::move_to_thread(WorkerLoop* thread) {
+  if (is_returning_ || (thread == nullptr) == (thread_ == nullptr)) return;
+  if (thread == nullptr) {
+    move_to_loop();
+  } else if (local_) {
+    move_from_loop(*thread);
+  }
+}
+
+void MirrorConnection::send_append(const MirrorAppend& append, ByteSpan bytes) {
+  if (thread_ == nullptr) {
+    if (local_) send_append_frame(*local_, append, bytes);
+    return;
+  }
+  posted_bytes_ += sizeof(append) + bytes.size();
+  ring_.post_reader(*thread_, append.offset, [&remote = *remote_, append, bytes] {
+    remote.sent_bytes += sizeof(append) + bytes.size();
+    if (remote.connection) send_append_frame(*remote.connection, append, bytes);
+  });
+}
+
+void MirrorConnection::close_with_error(Error error) {
+  if (thread_ == nullptr) {
+    if (local_) local_->close_with_error(std::move(error));
+    return;
+  }
+  thread_->post_to_worker([&remote = *remote_, error = std::move(error)] {
+    if (remote.connection) remote.connection->close_with_error(error);
+  });
+}
+
+uint64_t MirrorConnection::get_queued_bytes() const {
+  return local_ ? local_->get_queued_bytes() : posted_bytes_ - drained_bytes_;
+}
+
+void MirrorConnection::set_local_connection(std::unique_ptr<Connection> connection) {
+  local_ = std::move(connection);
+  local_->set_callbacks(
+      {.on_frame = [callbacks = callbacks_](FrameType type,
+                                            ByteSpan body) { callbacks->on_frame(type, body); },
+       .on_close = [callbacks = callbacks_](const Error& error) { callbacks->on_close(error); },
+       .on_drain = [callbacks = callbacks_] { callbacks->on_drain(); }});
+}
+
+void MirrorConnection::move_from_loop(WorkerLoop& thread) {
+  const uint64_t queued_bytes = local_->get_queued_bytes();
+  std::optional<PortableConnection> portable = local_->release();
+  if (!portable) return;
+  record_probe("log_thread.mirror_moved_to_thread");
+  local_.reset();
+  thread_ = &thread;
+  drained_bytes_ = posted_bytes_;
+  posted_bytes_ += queued_bytes;
+  remote_ = std::make_unique<Remote>(Remote{.sent_bytes = posted_bytes_});
+  thread.post_to_worker([&thread, &remote = *remote_, portable = std::move(*portable),
+                         callbacks = make_remote_callbacks(thread, *remote_)]() mutable {
+    auto connection = resume_connection(thread.get_runtime(), std::move(portable));
+    if (!connection) {
+      callbacks.on_close(connection.error());
+      return;
+    }
+    remote.connection = std::move(*connection);
+    // The queue can have drained while the connection was on no loop.
+    if (remote.connection->get_queued_bytes() == 0) callbacks.on_drain();
+    remote.connection->set_callbacks(std::move(callbacks));
+  });
+}
+
+// The load is light, so the thread has little to finish.
+void MirrorConnection::move_to_loop() {
+  std::optional<PortableConnection> portable;
+  thread_->run_on_worker([&] {
+    if (remote_->connection) portable = remote_->connection->release();
+    if (portable) remote_.reset();
+  });
+  if (!portable) return;
+  record_probe("log_thread.mirror_moved_to_loop");
+  auto connection = resume_connection(runtime_, std::move(*portable));
+  if (connection) {
+    set_local_connection(std::move(*connection));
+    local_->set_reading_paused(true);
+  }
+  is_returning_ = true;
+  WorkerLoop* thread = std::exchange(thread_, nullptr);
+  thread->post_to_worker([this, thread, lifetime = lifetime_.make_observer(),
+                          status = connection ? Status() : forward_error(connection)] {
+    thread->post_to_parent([this, lifetime, status] {
+      if (lifetime.expired()) return;
+      const std::shared_ptr callbacks = callbacks_;
+      if (!status) {
+        callbacks->on_close(status.error());
+        return;
+      }
+      is_returning_ = false;
+      local_->set_reading_paused(false);
+      callbacks->on_drain();
+    });
+  });
+}
+
+ConnectionCallbacks MirrorConnection::make_remote_callbacks(WorkerLoop& thread, Remote& remote) {
+  const auto post_to_loop = [this, &thread, lifetime = lifetime_.make_observer()](auto function) {
+    thread.post_to_parent([this, lifetime, function = std::move(function)] {
+      if (!lifetime.expired()) function(*std::shared_ptr(callbacks_));
+    });
+  };
+  return {
+      .on_frame =
+          [post_to_loop](FrameType type, ByteSpan body) {
+            post_to_loop([type, copy = copy_bytes(body)](ConnectionCallbacks& callbacks) {
+              callbacks.on_frame(type, copy);
+            });
+          },
+      .on_close =
+          [post_to_loop](const Error& error) {
+            post_to_loop([error](ConnectionCallbacks& callbacks) { callbacks.on_close(error); });
+          },
+      .on_drain =
+          [this, post_to_loop, &remote] {
+            post_to_loop([this, sent_bytes = remote.sent_bytes](ConnectionCallbacks& callbacks) {
+              drained_bytes_ = sent_bytes;
+              callbacks.on_drain();
+            });
+          }};
+}
+
+}  // namespace pairstore

@@ -1,0 +1,140 @@
+// A deleted volume is addressed by its UUID, because several can have had one name.
+#include "manager/catalog/request_digests.h"
+#include "manager/catalog/request_records.h"
+#include "manager/routes/protection_queries.h"
+#include "manager/routes/volume_description.h"
+#include "protocol/protection_rules.h"
+
+namespace pairstore {
+namespace {
+
+// Bounds the delay that an unrelated offline pool adds.
+constexpr Duration kFirstSearchTimeout = std::chrono::seconds(1);
+
+Result<Uuid> parse_uuid_parameter(const ApiRequest& request) {
+  const std::string& text = request.parameters.at("uuid");
+  if (const std::optional<Uuid> uuid = Uuid::from_text(text)) return *uuid;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{}' is not a UUID; see `pairstore volume list --deleted`", text);
+}
+
+Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout) {
+  Result<LocatedVolume> volume = make_missing_deletion_error(uuid.to_text());
+  for (const Duration attempt_timeout : {std::min(kFirstSearchTimeout, timeout), timeout}) {
+    const auto selection =
+        select_volumes(manager, kDeletedVolumeSelector, uuid.to_text(), attempt_timeout);
+    if (!selection) return forward_error(selection);
+    for (const LocatedVolume& candidate : selection->volumes) {
+      if (candidate.info.identity().uuid() == uuid.to_bytes()) return candidate;
+    }
+    if (selection->errors.empty()) return make_missing_deletion_error(uuid.to_text());
+    volume = std::unexpected(selection->errors.front());
+  }
+  return volume;
+}
+
+Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& request) {
+  const std::string name = get_text_parameter(request, "volume");
+  if (const Status status = validate_volume_name(name); !status && !name.empty()) {
+    return forward_error(status);
+  }
+  Result<Selection> selection =
+      select_volumes(manager, kDeletedVolumeSelector, name, request.timeout);
+  if (!selection) return forward_error(selection);
+  // In one pool, the IDs order the deletions even if the clock has stepped.
+  const auto is_in_first_pool = [&](const LocatedVolume& volume) {
+    return volume.pool.get_pool().name == selection->volumes.front().pool.get_pool().name;
+  };
+  if (!std::ranges::all_of(selection->volumes, is_in_first_pool)) {
+    std::ranges::stable_sort(selection->volumes, {}, [](const LocatedVolume& volume) {
+      return std::pair(volume.info.name(), volume.info.protection().deletion().unix_milliseconds());
+    });
+  }
+  Json volumes = Json::array();
+  for (const LocatedVolume& volume : selection->volumes) volumes.push_back(describe_volume(volume));
+  return make_json_response({{"errors", selection->describe_errors()}, {"volumes", volumes}});
+}
+
+Result<PoolLocator> choose_undeletion_pool(Manager& manager, const Uuid& uuid, Duration timeout,
+                                           const Membership& membership,
+                                           const std::optional<LocatedFamily>& snapshots) {
+  const Result<LocatedVolume> volume = fetch_deleted_volume(manager, uuid, timeout);
+  if (!volume) return forward_error(volume);
+  const std::string& pool_name = volume->pool.get_pool().name;
+  const std::string& pair_name = volume->pool.get_pair().name;
+  if (membership.get_state(pair_name) != PairState::kActive) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the deleted volume is on {0}, which is draining; run `pairstore pair add "
+                      "{0}` first",
+                      pair_name);
+  }
+  if (!snapshots || snapshots->pool.get_pool().name == pool_name) return volume->pool;
+  return make_error(ErrorCode::kAlreadyExists,
+                    "the deleted volume is in pool {}, but snapshot '{}' is in pool {}; move the "
+                    "snapshots there, or choose another name with --as",
+                    pool_name, snapshots->contents.volumes(0).name(),
+                    snapshots->pool.get_pool().name);
+}
+
+Result<ApiResponse> undelete_volume(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  Change change{.kind = Change::Kind::kCreation, .name = body.read_string("name")};
+  auto& undeletion = *change.command.mutable_protection()->mutable_undelete_volume();
+  undeletion.set_name(change.name);
+  undeletion.set_ends_reservation(body.read_boolean("end_reservation").value_or(false));
+  Status status = body.check_keys({"name"});
+  if (status) status = validate_volume_name(change.name);
+  const Result<Uuid> uuid = status ? parse_uuid_parameter(request) : forward_error(status);
+  if (!uuid) return forward_error(uuid);
+  undeletion.set_uuid(uuid->to_bytes());
+  change.choose_pool =
+      std::bind_front(choose_undeletion_pool, std::ref(manager), *uuid, request.timeout);
+  status = manager.changes.execute_change(change, request.id, request.timeout);
+  if (!status) return forward_error(status);
+  return respond_with_volume(manager, change.name, request.timeout);
+}
+
+// Returns the pool's name and the volume's ID, which are the same for every attempt of the request.
+Result<std::string> reserve_purge_target(Manager& manager, const ApiRequest& request) {
+  Result<std::string> effect = read_request_effect(*manager.store, request.id);
+  if (!effect || !effect->empty()) return effect;
+  const Result<Uuid> uuid = parse_uuid_parameter(request);
+  const auto volume =
+      uuid ? fetch_deleted_volume(manager, *uuid, request.timeout) : forward_error(uuid);
+  if (!volume) return forward_error(volume);
+  const std::string target = fmt::format("{} {}", volume->pool.get_pool().name, volume->info.id());
+  if (request.id.empty()) return target;
+  Transaction reservation;
+  add_request_effect(reservation, request.id, target);
+  const Result<bool> is_committed = manager.store->commit_transaction(reservation);
+  if (!is_committed) return forward_error(is_committed);
+  effect = read_request_effect(*manager.store, request.id);
+  if (effect && effect->empty())
+    return make_error(ErrorCode::kUnavailable, "etcd was restored; retry");
+  return effect;
+}
+
+// Needs no intent: it changes no name, and its volume ID belongs to this one deletion.
+Result<ApiResponse> purge_volume(Manager& manager, const ApiRequest& request) {
+  const Result<std::string> target = reserve_purge_target(manager, request);
+  if (!target) return forward_error(target);
+  const std::pair<std::string, std::string> parts = absl::StrSplit(*target, ' ');
+  const Result<PoolLocator> pool = manager.catalog.find_member_pool(parts.first);
+  if (!pool) return forward_error(pool);
+  proto::Command command;
+  command.mutable_protection()->mutable_purge_volumes()->add_volume_ids(std::stoul(parts.second));
+  // After a loss of etcd, a repetition could find a later deletion of the same volume.
+  if (!request.id.empty()) command.set_request_digest(make_request_digest(request.id + "/purge"));
+  return make_status_response(manager.pools.execute_command(*pool, command, request.timeout));
+}
+
+}  // namespace
+
+std::vector<Route> list_deleted_volume_routes() {
+  return {
+      {"GET", "/v1/deleted-volumes", Role::kReadOnly, list_deleted_volumes, {"volume"}},
+      {"POST", "/v1/deleted-volumes/{uuid}/undelete", Role::kOperator, undelete_volume},
+      {"DELETE", "/v1/deleted-volumes/{uuid}", Role::kAdministrator, refuse_options<purge_volume>}};
+}
+
+}  // namespace pairstore

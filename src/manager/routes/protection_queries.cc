@@ -1,0 +1,103 @@
+#include "manager/routes/protection_queries.h"
+
+#include "protocol/move_rules.h"
+#include "protocol/protection_rules.h"
+
+namespace pairstore {
+namespace {
+
+// Bounds the delay that an unrelated offline pool adds to a lookup that succeeds.
+constexpr Duration kFirstLookupTimeout = std::chrono::seconds(1);
+constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(20);
+
+// True if the volumes of a move are in no pool's catalog, or were while the pools answered.
+Result<bool> has_move_in_cutover(Manager& manager, Duration timeout) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const auto listings =
+      manager.pools.query_moves(membership->list_member_pools(), make_list_moves_query(), timeout);
+  return std::ranges::any_of(listings, [](const auto& listing) {
+    return listing && std::ranges::any_of(listing->exports(), is_in_cutover);
+  });
+}
+
+}  // namespace
+
+Json Selection::describe_errors() const {
+  Json messages = Json::array();
+  for (const Error& error : errors) messages.push_back(error.message);
+  return messages;
+}
+
+Result<Selection> select_volumes(Manager& manager, std::string_view prefix, const std::string& name,
+                                 Duration timeout) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  auto contents = manager.pools.query_pools(pools, std::string(prefix) + name, timeout);
+  Selection selection;
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!contents[index]) {
+      selection.errors.push_back(contents[index].error());
+      continue;
+    }
+    for (proto::VolumeInfo& info : *contents[index]->mutable_volumes()) {
+      selection.volumes.push_back({pools[index], std::move(info)});
+    }
+  }
+  std::ranges::stable_sort(selection.volumes, {},
+                           [](const LocatedVolume& volume) { return volume.info.name(); });
+  return selection;
+}
+
+Result<std::vector<LocatedVolume>> fetch_members(Manager& manager, std::string_view kind,
+                                                 const std::string& name, Duration timeout) {
+  if (const Status status = validate_volume_name(name, kind); !status) return forward_error(status);
+  const std::string_view prefix = kind == "group" ? kGroupSelector : kScheduleSelector;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  // A cutover can end between the answers of two pools, so absence takes a second lookup.
+  for (bool is_final = false;;) {
+    Result<Selection> selection = select_volumes(
+        manager, prefix, name, is_final ? timeout : std::min(timeout, kFirstLookupTimeout));
+    if (!selection) return forward_error(selection);
+    if (!selection->volumes.empty()) return std::move(selection->volumes);
+    if (is_final && selection->errors.empty()) return make_missing_set_error(kind, name);
+    if (is_final) {
+      return make_error(selection->errors.front().code, "cannot look up {} '{}': {}", kind, name,
+                        selection->errors.front().message);
+    }
+    const Result<bool> is_hidden = has_move_in_cutover(manager, kFirstLookupTimeout);
+    if (!is_hidden) return forward_error(is_hidden);
+    is_final = !*is_hidden;
+    if (is_final) continue;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kUnavailable,
+                        "cannot look up {} '{}' during the cutover of a move; see `pairstore move "
+                        "list`",
+                        kind, name);
+    }
+    std::this_thread::sleep_for(kCutoverPollInterval);
+  }
+}
+
+Result<std::vector<std::string>> resolve_volume_names(Manager& manager,
+                                                      std::vector<std::string> volume_names,
+                                                      const std::string& group_name,
+                                                      Duration timeout) {
+  if (group_name.empty()) return volume_names;
+  if (!volume_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "give either volumes or group '{}', not both",
+                      group_name);
+  }
+  const auto members = fetch_members(manager, "group", group_name, timeout);
+  if (!members) return forward_error(members);
+  for (const LocatedVolume& member : *members) volume_names.push_back(member.info.name());
+  return volume_names;
+}
+
+Result<bool> is_request_applied(Manager& manager, const ApiRequest& request) {
+  if (request.id.empty()) return false;
+  return manager.changes.resolve_request(request.id, request.timeout);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,67 @@
+// The LUNs of mappings.
+#include "pool/access/access_control.h"
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+
+std::optional<uint16_t> AccessControl::find_lun(CredentialId credential_id,
+                                                VolumeId volume_id) const {
+  const MappingOptions* mapping = find_mapping(credential_id, volume_id);
+  return mapping == nullptr ? std::nullopt : mapping->lun;
+}
+
+void AccessControl::assign_luns(const std::string& host_name) {
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (!has_typed_writers() || host == nullptr || host->iqns().empty()) return;
+  LunSet used_luns = collect_used_luns(host_name);
+  LunAllocator& allocator =
+      lun_allocators_.try_emplace(host_name, catalog_.get_data_generation()).first->second;
+  for (auto& [volume_id, options] : mappings_by_credential_[host->credential_id()]) {
+    if (options.lun) continue;
+    options.lun = allocator.allocate_lun(used_luns);
+    view_versions_.invalidate_volume(host_name, volume_id);
+    mappings_by_volume_[volume_id][host_name] = options;
+    pages_.invalidate_volume(volume_id);
+  }
+}
+
+LunSet AccessControl::collect_used_luns(const std::string& host_name) const {
+  LunSet luns;
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (host == nullptr || !mappings_by_credential_.contains(host->credential_id())) return luns;
+  for (const auto& [volume_id, options] : mappings_by_credential_.at(host->credential_id())) {
+    if (options.lun) luns[*options.lun] = true;
+  }
+  return luns;
+}
+
+size_t AccessControl::count_retired_luns(const std::string& host_name) const {
+  const auto allocator = lun_allocators_.find(host_name);
+  return allocator == lun_allocators_.end() ? 0 : allocator->second.get_retired_count();
+}
+
+void AccessControl::retire_lost_luns(uint64_t loss_count,
+                                     std::map<std::string, size_t> moving_counts) {
+  // One record can issue the LUNs of all these mappings.
+  std::map<std::string, size_t> pending_counts;
+  if (loss_count > 0 && claims_.has_strict_fences()) {
+    for (const auto& [name, host] : hosts_.get_records()) {
+      const size_t count =
+          moving_counts[name] + count_host_mappings(name) - collect_used_luns(name).count();
+      if (count == 0) continue;
+      pending_counts[name] = count;
+      lun_allocators_.try_emplace(name, catalog_.get_data_generation());
+    }
+  }
+  for (auto& [host_name, allocator] : lun_allocators_) {
+    allocator.record_data_losses(loss_count, collect_used_luns(host_name),
+                                 pending_counts[host_name]);
+  }
+}
+
+void AccessControl::release_retired_luns(CredentialId credential_id) {
+  const auto entry = lun_allocators_.find(std::string(get_host_name(credential_id)));
+  if (entry != lun_allocators_.end()) entry->second.release_retired_luns();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,254 @@
+// The part of ReplicationTable that a remote source commands. It trusts nothing in those commands.
+#include <set>
+
+#include "base/test_hooks.h"
+#include "base/uuid.h"
+#include "pool/replicas/replication_table.h"
+
+namespace pairstore {
+namespace {
+
+Status check_progress(const proto::ReplicationState& state,
+                      const proto::ReplicationCommand::UpdateProgress& progress) {
+  const auto& images = state.update().images();
+  if (images.empty() || progress.copied_offsets_size() != images.size() ||
+      !std::ranges::equal(images, progress.staging_ids(), {},
+                          &proto::ReplicationState::Image::id)) {
+    return make_error(ErrorCode::kStaleRequest, "the replica has discarded this update");
+  }
+  for (int index = 0; index < images.size(); ++index) {
+    const uint64_t offset = progress.copied_offsets(index);
+    if (offset % kSectorSize == 0 && offset <= images[index].volume().size_bytes()) continue;
+    return make_error(ErrorCode::kInvalidArgument, "copied offset {} is invalid for volume '{}'",
+                      offset, images[index].volume().name());
+  }
+  return {};
+}
+
+}  // namespace
+
+ReplicationTable::Operations ReplicationTable::apply_update_command(const Command& command,
+                                                                    const State& state,
+                                                                    CredentialId credential_id) {
+  const Result<std::string> remote_name = access_.find_remote_name(credential_id);
+  if (!remote_name) return forward_error(remote_name);
+  proto::ReplicationMembership membership = state.membership();
+  if (!state.has_membership()) {
+    membership.set_name(command.name());
+    membership.set_remote_name(*remote_name);
+    membership.set_role(proto::ReplicationMembership::REPLICA);
+    membership.set_start_unix_milliseconds(catalog_.get_pool_time().unix_milliseconds());
+  } else if (membership.remote_name() != *remote_name) {
+    return make_error(ErrorCode::kPermissionDenied, "replication '{}' is not of remote '{}'",
+                      command.name(), *remote_name);
+  } else if (membership.role() != proto::ReplicationMembership::REPLICA) {
+    record_probe("replication.update_after_promotion");
+    return make_error(ErrorCode::kFailedPrecondition, "replication '{}' has been promoted",
+                      command.name());
+  }
+  if (Status status = check_not_moving(state.volume_names()); !status) return forward_error(status);
+  if (command.has_begin_update()) {
+    return begin_update(state, std::move(membership), command.begin_update());
+  }
+  if (command.has_commit_update()) return commit_update(state, command.commit_update());
+  const Status status = save_progress(state, command.save_progress());
+  return status ? Operations() : forward_error(status);
+}
+
+Status ReplicationTable::check_update(const State& state,
+                                      const Command::BeginUpdate& command) const {
+  if (Status status = validate_replication_interval(command.interval_seconds()); !status) {
+    return status;
+  }
+  if (command.volumes().empty() ||
+      std::cmp_greater(command.volumes_size(), kMaxReplicatedVolumeCount)) {
+    return make_error(ErrorCode::kInvalidArgument, "an update has {} volumes, expected 1 to {}",
+                      command.volumes_size(), kMaxReplicatedVolumeCount);
+  }
+  const proto::RecoveryPoint& point = command.point();
+  // A promotion adds 1 to the generation, and the next source to the number.
+  if (point.id() == 0 || std::max(point.generation(), point.number()) > INT64_MAX ||
+      point.unix_milliseconds() <= 0) {
+    return make_error(ErrorCode::kInvalidArgument, "recovery point {} is invalid", point.number());
+  }
+  if (point.number() <= get_newest_point(state).number() ||
+      point.generation() < get_generation(state) || find_point(state, point.id()) != nullptr) {
+    return make_error(ErrorCode::kStaleRequest, "the replica is newer than recovery point {}",
+                      point.number());
+  }
+  const State::Point* base = find_point(state, command.base_point_id());
+  std::set<std::string> names;
+  std::set<std::string> uuids;
+  for (const proto::ReplicatedVolume& volume : command.volumes()) {
+    if (Status status = check_updated_volume(state, volume); !status) return status;
+    if (!names.insert(volume.name()).second || !uuids.insert(volume.uuid()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "the update has volume '{}' twice",
+                        volume.name());
+    }
+    const State::Image* image = find_image(base, volume);
+    if (volume.has_base() &&
+        (image == nullptr || image->volume().size_bytes() > volume.size_bytes())) {
+      return make_error(ErrorCode::kStaleRequest, "the replica lacks the base of volume '{}'",
+                        volume.name());
+    }
+    if (Status status = catalog_.check_new_hidden_volume(volume.has_base() ? image->id() : 0);
+        !status) {
+      return status;
+    }
+  }
+  return catalog_.check_hidden_volume_count(command.volumes_size());
+}
+
+Status ReplicationTable::check_updated_volume(const State& state,
+                                              const proto::ReplicatedVolume& volume) const {
+  const std::string& name = volume.name();
+  Status status = validate_volume_name(name);
+  if (status) status = validate_volume_size(volume.size_bytes());
+  if (!status) return status;
+  if (Uuid::from_bytes(volume.uuid()).value_or(Uuid()).is_nil()) {
+    return make_error(ErrorCode::kInvalidArgument, "volume '{}' has an invalid UUID of {} bytes",
+                      name, volume.uuid().size());
+  }
+  const Volume* existing = catalog_.find_by_name(name);
+  const bool is_member = absl::c_linear_search(state.volume_names(), name);
+  if (is_member && existing->uuid() == volume.uuid()) return {};
+  if ((existing != nullptr && !is_member) || catalog_.has_volume_with_uuid(volume.uuid())) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the destination has another volume with the name or UUID of '{}'; delete it "
+                      "there",
+                      name);
+  }
+  return is_member ? Status() : catalog_.check_new_volume(name, 1);
+}
+
+ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
+                                                            proto::ReplicationMembership membership,
+                                                            const Command::BeginUpdate& command) {
+  if (Status status = check_update(state, command); !status) return forward_error(status);
+  record_probe("replication.update_begun");
+  OperationList operations;
+  discard_update(state, operations);
+  membership.set_interval_seconds(command.interval_seconds());
+  membership.set_max_bytes_per_second(command.max_bytes_per_second());
+  membership.set_generation(command.point().generation());
+  proto::ReplicaStaging staging;
+  *staging.mutable_point() = command.point();
+  staging.mutable_point()->set_replication_name(membership.name());
+  *staging.mutable_membership() = std::move(membership);
+  staging.set_base_point_id(command.base_point_id());
+  const State::Point* base = find_point(state, command.base_point_id());
+  for (const proto::ReplicatedVolume& volume : command.volumes()) {
+    const VolumeId base_id = volume.has_base() ? find_image(base, volume)->id() : 0;
+    const VolumeOperation creation = catalog_.add_hidden_volume(base_id, volume.size_bytes());
+    if (base_id != 0) operations.push_back(creation);
+    *staging.mutable_volume() = volume;
+    catalog_.update_protection(creation.target_id, [&staging](proto::VolumeProtection& protection) {
+      *protection.mutable_staging() = staging;
+    });
+  }
+  return operations;
+}
+
+Status ReplicationTable::save_progress(const State& state,
+                                       const Command::UpdateProgress& progress) {
+  if (Status status = check_progress(state, progress); !status) return status;
+  for (int index = 0; index < progress.staging_ids_size(); ++index) {
+    catalog_.update_protection(
+        progress.staging_ids(index), [&](proto::VolumeProtection& protection) {
+          proto::ReplicaStaging& staging = *protection.mutable_staging();
+          staging.set_copied_offset(
+              std::max(staging.copied_offset(), progress.copied_offsets(index)));
+        });
+  }
+  return {};
+}
+
+ReplicationTable::Operations ReplicationTable::commit_update(
+    const State& state, const Command::UpdateProgress& progress) {
+  if (Status status = check_progress(state, progress); !status) return forward_error(status);
+  const State::Point& update = state.update();
+  for (int index = 0; index < update.images_size(); ++index) {
+    const proto::ReplicatedVolume& volume = update.images(index).volume();
+    if (progress.copied_offsets(index) != volume.size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume '{}' is copied only up to offset {}",
+                        volume.name(), progress.copied_offsets(index));
+    }
+    // Either name can have been taken since the update began.
+    Status status = check_updated_volume(state, volume);
+    if (status) {
+      status = catalog_.check_new_volume(
+          make_snapshot_name(volume.name(), make_point_snapshot_name(update.point())), 0);
+    }
+    if (!status) return forward_error(status);
+  }
+
+  record_probe("replication.update_committed");
+  OperationList operations;
+  for (const State::Image& image : update.images()) {
+    remove_replaced_volume(image.volume(), operations);
+    publish_image(image, operations);
+  }
+  for (const std::string& name : state.volume_names()) {
+    const auto get_name = [](const State::Image& image) { return image.volume().name(); };
+    if (std::ranges::count(update.images(), name, get_name) == 0) {
+      remove_member(state, name, operations);
+    }
+  }
+  for (const State::Point& point : state.points()) {
+    for (const State::Image& image : point.images()) {
+      const State::Image* successor = find_image(&update, image.volume());
+      if (successor == nullptr) continue;
+      // A source that lacks the replica's newest point may have lost what that point has.
+      const bool is_superseded =
+          &point != &*state.points().rbegin() ||
+          (successor->volume().has_base() && state.update_base_point_id() == point.point().id());
+      if (!is_superseded) {
+        catalog_.update_protection(image.id(), &proto::VolumeProtection::clear_recovery_point);
+      } else if (!image.is_retained()) {
+        operations.push_back(catalog_.remove_volume(image.id()));
+      }
+    }
+  }
+  return operations;
+}
+
+void ReplicationTable::remove_replaced_volume(const proto::ReplicatedVolume& source,
+                                              OperationList& operations) {
+  const Volume* volume = catalog_.find_by_name(source.name());
+  if (volume == nullptr || volume->uuid() == source.uuid()) return;
+  for (const Volume& snapshot : catalog_.select_volumes(volume->name() + kSnapshotSeparator)) {
+    if (!snapshot.protection().has_recovery_point()) continue;
+    catalog_.update_protection(snapshot.id(), &proto::VolumeProtection::clear_recovery_point);
+  }
+  operations.push_back(catalog_.remove_volume(volume->id()));
+}
+
+void ReplicationTable::publish_image(const State::Image& image, OperationList& operations) {
+  const proto::ReplicaStaging staging = catalog_.find_by_id(image.id())->protection().staging();
+  const proto::ReplicatedVolume& source = image.volume();
+  if (catalog_.find_by_name(source.name()) == nullptr) {
+    Volume attributes;
+    attributes.set_name(source.name());
+    attributes.set_uuid(source.uuid());
+    attributes.mutable_protection()->set_origin_uuid(source.uuid());
+    const VolumeId volume_id = catalog_.add_hidden_volume(0, source.size_bytes()).target_id;
+    catalog_.publish_hidden_volume(volume_id, std::move(attributes));
+    access_.set_shared(volume_id, source.is_shared());
+  }
+  const Volume& volume = *catalog_.find_by_name(source.name());
+  catalog_.update_protection(volume.id(), [&staging](proto::VolumeProtection& protection) {
+    *protection.mutable_replication() = staging.membership();
+  });
+
+  Volume snapshot;
+  snapshot.set_name(make_snapshot_name(source.name(), make_point_snapshot_name(staging.point())));
+  snapshot.set_snapshot_unix_time(staging.point().unix_milliseconds() / std::milli::den);
+  snapshot.set_snapshot_group_size(1);  // The replication keeps its volumes in one pool.
+  snapshot.mutable_protection()->set_origin_uuid(get_origin_uuid(volume));
+  *snapshot.mutable_protection()->mutable_recovery_point() = staging.point();
+  access_.remove_volume(image.id());  // Ends the claims of the sender's sessions.
+  catalog_.publish_hidden_volume(image.id(), std::move(snapshot));
+  restore_image(image, operations);
+}
+
+}  // namespace pairstore

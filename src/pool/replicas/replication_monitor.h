@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/logger.h"
+#include "pool/state/pool_state.h"
+#include "runtime/clock.h"
+
+namespace pairstore {
+
+// The part of a pool's replications that exists only in the owner's memory: the reports of their
+// senders. It answers queries, computes the lag, and logs the events.
+class ReplicationMonitor {
+ public:
+  ReplicationMonitor(const Clock& clock, const PoolState& state, Logger logger)
+      : clock_(clock), state_(state), logger_(std::move(logger)) {}
+
+  Result<proto::ReplicationQueryResult> answer_query(const proto::ReplicationQuery& query,
+                                                     CredentialId credential_id);
+  // For a command that has succeeded.
+  void record_command(const proto::ReplicationCommand& command);
+  void describe_replications(proto::ProtectionStatus& status) const;
+
+ private:
+  // Has the report and the lag instead of the points.
+  [[nodiscard]] std::optional<proto::ReplicationState> summarize_replication(
+      const std::string& name) const;
+  [[nodiscard]] Result<proto::ReplicationQueryResult> describe_for_sender(
+      const proto::ReplicationQuery::Describe& query, CredentialId credential_id) const;
+  void record_report(const proto::ReplicationReport& report);
+
+  const Clock& clock_;
+  const PoolState& state_;
+  Logger logger_;
+  std::map<std::string, proto::ReplicationReport> reports_;  // By name.
+};
+
+}  // namespace pairstore

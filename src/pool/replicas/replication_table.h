@@ -1,0 +1,72 @@
+#pragma once
+
+#include "pool/replicas/replication_view.h"
+
+namespace pairstore {
+
+// Applies the records of replications, at the source and at the destination. Its state is in the
+// catalog's entries, so it moves with the volumes. It reads only the catalog's journaled time.
+//
+// A failed operation changes nothing.
+class ReplicationTable {
+ public:
+  using Operations = VolumeCatalog::Operations;
+
+  ReplicationTable(VolumeCatalog& catalog, AccessControl& access, const ExportTable& exports)
+      : catalog_(catalog), access_(access), exports_(exports) {}
+
+  // Fails if an ordinary command would damage a replication.
+  [[nodiscard]] Status check_command(const proto::Command& command) const;
+  // Fails if updates can change the volume between two reads.
+  [[nodiscard]] Status check_readable(const Volume& volume) const;
+
+  // credential_id is that of the command's sender.
+  Operations apply_command(const proto::ReplicationCommand& command, CredentialId credential_id);
+  // Staging volumes do not move, so a move that has begun discards them.
+  Operations discard_updates_of_moving_volumes();
+
+ private:
+  using Command = proto::ReplicationCommand;
+  using State = proto::ReplicationState;
+  using Names = google::protobuf::RepeatedPtrField<std::string>;
+  using OperationList = std::vector<VolumeOperation>;
+
+  [[nodiscard]] Status check_new_point(const proto::Command::SnapshotSet& command) const;
+  [[nodiscard]] Status check_deletion(const std::string& name, bool is_pruning) const;
+  [[nodiscard]] Status check_not_moving(const Names& volume_names) const;
+
+  Status create_replication(const std::string& name, const Command::Create& command);
+  Status add_volumes(const State& state, const Names& volume_names);
+  Operations remove_volumes(const State& state, const Names& volume_names);
+  Operations promote_volumes(const State& state);
+  Status demote_volumes(const State& state, const Command::Demote& command);
+  Operations become_replica(const State& state, const Command::BecomeReplica& command);
+
+  // These are in replica_updates.cc. state is empty for a new replica.
+  Operations apply_update_command(const Command& command, const State& state,
+                                  CredentialId credential_id);
+  [[nodiscard]] Status check_update(const State& state, const Command::BeginUpdate& command) const;
+  [[nodiscard]] Status check_updated_volume(const State& state,
+                                            const proto::ReplicatedVolume& volume) const;
+  Operations begin_update(const State& state, proto::ReplicationMembership membership,
+                          const Command::BeginUpdate& command);
+  Status save_progress(const State& state, const Command::UpdateProgress& progress);
+  Operations commit_update(const State& state, const Command::UpdateProgress& progress);
+  // Deletes a volume that has the name of source but another UUID. Its points remain, as ordinary
+  // snapshots.
+  void remove_replaced_volume(const proto::ReplicatedVolume& source, OperationList& operations);
+  void publish_image(const State::Image& image, OperationList& operations);
+
+  void set_membership(const Names& volume_names, const proto::ReplicationMembership& membership);
+  void remove_member(const State& state, const std::string& volume_name, OperationList& operations);
+  void discard_update(const State& state, OperationList& operations);
+  // Deletes the snapshot, or makes it an ordinary one if it is retained.
+  void retire_image(const State::Image& image, OperationList& operations);
+  void restore_image(const State::Image& image, OperationList& operations);
+
+  VolumeCatalog& catalog_;
+  AccessControl& access_;
+  const ExportTable& exports_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,95 @@
+// Rules for protection.proto that both the manager and the pool use.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+
+// Prefixes of Query.volume_name, for the administrator. They select deleted volumes by name or
+// UUID, and the volumes of a group or schedule by its name. Without a suffix, each selects all of
+// its kind. A pool below feature level 5 selects nothing.
+inline constexpr std::string_view kDeletedVolumeSelector = "/deleted/";
+inline constexpr std::string_view kGroupSelector = "/groups/";
+inline constexpr std::string_view kScheduleSelector = "/schedules/";
+
+// The length of what make_scheduled_snapshot_name() appends.
+inline constexpr size_t kPeriodSuffixLength = 17;
+inline constexpr size_t kMaxSchedulesPerVolume = 8;
+inline constexpr uint32_t kMaxKeepCount = 10000;
+inline constexpr uint64_t kMaxScheduleIntervalSeconds = uint64_t{365} * 24 * 3600;
+// Of a group's volume names, with 2 bytes for each name. One command can then name all of them.
+inline constexpr size_t kMaxGroupNameBytes = 15600;
+
+inline std::string format_unix_seconds(int64_t unix_seconds) {
+  return absl::FormatTime("%FT%TZ", absl::FromUnixSeconds(unix_seconds), absl::UTCTimeZone());
+}
+
+// Rounds up, so that the deadline has passed at the printed time.
+inline std::string format_deadline(const proto::PoolTime& deadline) {
+  return format_unix_seconds((deadline.unix_milliseconds() + 999) / 1000);
+}
+
+inline std::string make_scheduled_snapshot_name(std::string_view schedule_name,
+                                                int64_t period_start) {
+  return fmt::format(
+      "{}-{}", schedule_name,
+      absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixSeconds(period_start), absl::UTCTimeZone()));
+}
+
+inline Status validate_schedule(const proto::SnapshotSchedule& schedule) {
+  if (Status status = validate_volume_name(schedule.name(), "schedule"); !status) return status;
+  if (schedule.name().size() + kPeriodSuffixLength > kMaxVolumeNameLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "schedule name '{}' is too long; use at most {} characters", schedule.name(),
+                      kMaxVolumeNameLength - kPeriodSuffixLength);
+  }
+  if (schedule.interval_seconds() == 0 ||
+      schedule.interval_seconds() > kMaxScheduleIntervalSeconds) {
+    return make_error(ErrorCode::kInvalidArgument, "an interval of {} s is invalid; use 1 to {} s",
+                      schedule.interval_seconds(), kMaxScheduleIntervalSeconds);
+  }
+  if (schedule.keep_count() == 0 || schedule.keep_count() > kMaxKeepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot keep {} snapshots; use 1 to {}",
+                      schedule.keep_count(), kMaxKeepCount);
+  }
+  if (schedule.lock_seconds() / schedule.interval_seconds() > kMaxKeepCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a lock of {} s at an interval of {} s would keep more than {} snapshots of "
+                      "each volume; use a shorter lock or a longer interval",
+                      schedule.lock_seconds(), schedule.interval_seconds(), kMaxKeepCount);
+  }
+  return {};
+}
+
+// Returns null if the volume is not in the schedule.
+inline const proto::SnapshotSchedule* find_schedule(const proto::VolumeProtection& protection,
+                                                    std::string_view name) {
+  const auto entry =
+      std::ranges::find(protection.schedules(), name, &proto::SnapshotSchedule::name);
+  return entry == protection.schedules().end() ? nullptr : &*entry;
+}
+
+inline std::unexpected<Error> make_locked_snapshot_error(std::string_view name,
+                                                         const proto::PoolTime& lock_end) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "snapshot '{}' is locked until {}, and nobody can delete it or shorten its "
+                    "lock before then",
+                    name, format_deadline(lock_end));
+}
+
+// kind is "group" or "schedule".
+inline std::unexpected<Error> make_missing_set_error(std::string_view kind, std::string_view name) {
+  return make_error(ErrorCode::kNotFound,
+                    "{0} '{1}' does not exist; 'pairstore {0} list' shows the {0}s", kind, name);
+}
+
+inline std::unexpected<Error> make_missing_deletion_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound,
+                    "no deleted volume '{}' remains; 'pairstore volume list --deleted' shows those "
+                    "that have not been purged",
+                    name);
+}
+
+}  // namespace pairstore

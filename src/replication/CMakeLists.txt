@@ -1,0 +1,1 @@
+pairstore_add_library(replication pairstore_copier)

@@ -1,0 +1,125 @@
+#include "replication/remote_cluster.h"
+
+#include "config/topology.h"
+#include "protocol/feature_level.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kUnusedPoolTimeout = std::chrono::seconds(30);
+
+using RemoteAnswers = std::vector<std::optional<Result<RemoteReplication>>>;
+
+Task<> store_remote_answer(Task<Result<RemoteReplication>> task, RemoteAnswers::value_type& answer,
+                           Condition& condition) {
+  answer = co_await task;
+  condition.notify_all();
+}
+
+bool has_replication(const RemoteAnswers::value_type& answer) {
+  return answer && *answer && (*answer)->get_state().has_membership();
+}
+
+// Requires that every pool has answered or failed.
+Result<RemoteReplication> choose_remote_pool(const RemoteAnswers& answers) {
+  for (const auto& answer : answers) {
+    if (!*answer) return *answer;
+  }
+  const auto get_preference = [](const RemoteAnswers::value_type& answer) {
+    const proto::MoveQueryResult& result = (*answer)->result;
+    return std::tuple(has_replication(answer), !result.replication().snapshot_holder_name().empty(),
+                      result.free_bytes());
+  };
+  const RemoteReplication& chosen = ***std::ranges::max_element(answers, {}, get_preference);
+  for (const auto& answer : answers) {
+    const RemoteReplication& other = **answer;
+    const proto::ReplicationQueryResult& result = other.result.replication();
+    if (!result.conflict().empty()) {
+      return make_error(ErrorCode::kAlreadyExists, "its pool {} {}; delete that there",
+                        other.pool->get_name(), result.conflict());
+    }
+    if (&other == &chosen || result.snapshot_holder_name().empty()) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "its pool {} has snapshots of a volume named '{}'; delete them there",
+                      other.pool->get_name(), result.snapshot_holder_name());
+  }
+  return chosen;
+}
+
+}  // namespace
+
+RemotePool::RemotePool(Runtime& runtime, const PoolLocator& local_pool,
+                       std::shared_ptr<const ClusterConfig> remote_config,
+                       const PoolLocator& remote_pool)
+    : runtime_(runtime),
+      local_pool_(local_pool),
+      remote_config_(std::move(remote_config)),
+      remote_pool_(remote_pool),
+      control_(create_pool_client(
+          runtime, remote_pool,
+          {.request_timeout = kReplicationRequestTimeout, .is_logging_enabled = false})) {}
+
+CopyChannel& RemotePool::get_channel() {
+  if (channel_) return *channel_;
+  source_ = create_pool_client(runtime_, local_pool_, {.is_logging_enabled = false});
+  return channel_.emplace(runtime_, *source_, *control_, [this] {
+    return create_pool_client(runtime_, remote_pool_, {.is_logging_enabled = false});
+  });
+}
+
+bool RemotePool::has_failed() const {
+  return channel_ ? channel_->has_failed() : control_->get_statistics().has_failed;
+}
+
+Task<Result<RemoteReplication>> describe_remote_replication(std::shared_ptr<RemotePool> pool,
+                                                            proto::MoveQuery query) {
+  Result<proto::MoveQueryResult> result = co_await pool->get_control().query_move(query);
+  if (!result) co_return forward_error(result);
+  if (!supports_feature(result->feature_level(), Feature::kRemoteReplication)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "its pool {} cannot hold a replica; upgrade both of its controllers",
+                         pool->get_name());
+  }
+  RemoteReplication replication{.pool = pool, .result = std::move(*result)};
+  co_return replication;
+}
+
+Task<Result<RemoteReplication>> RemoteCluster::locate_replication(proto::MoveQuery query,
+                                                                  bool checks_names) {
+  const std::vector<PoolLocator> pools = list_pools(*config_);
+  Condition condition(runtime_);
+  RemoteAnswers answers(pools.size());
+  std::vector<Task<>> tasks;
+  tasks.reserve(pools.size());
+  for (size_t index = 0; index < pools.size(); ++index) {
+    tasks.push_back(store_remote_answer(describe_remote_replication(open_pool(pools[index]), query),
+                                        answers[index], condition));
+  }
+  while (!std::ranges::all_of(answers, &RemoteAnswers::value_type::has_value)) {
+    const auto holder = std::ranges::find_if(answers, has_replication);
+    if (!checks_names && holder != answers.end()) co_return **holder;
+    co_await condition.wait();
+  }
+  const auto holder = std::ranges::find_if(answers, has_replication);
+  if (!checks_names && holder != answers.end()) co_return **holder;
+
+  co_return choose_remote_pool(answers);
+}
+
+void RemoteCluster::close_unused_pools() {
+  std::erase_if(pools_, [this](const auto& entry) {
+    return entry.second.pool.use_count() == 1 &&
+           runtime_.get_time() - entry.second.request_time > kUnusedPoolTimeout;
+  });
+}
+
+std::shared_ptr<RemotePool> RemoteCluster::open_pool(const PoolLocator& pool) {
+  CachedPool& entry = pools_[pool.get_pool().name];
+  if (!entry.pool || entry.pool->has_failed()) {
+    entry.pool = std::make_shared<RemotePool>(runtime_, local_pool_, config_, pool);
+  }
+  entry.request_time = runtime_.get_time();
+  return entry.pool;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "replication/remote_cluster.h"
+
+namespace pairstore {
+
+// Runs one replication whose local volumes are its SOURCE or DEMOTED. It is only a client of the
+// two pools, and reads all that it needs from them, so another controller can continue at any step.
+// Each command names the state that it expects, so two senders at once do no harm either.
+class ReplicationSender {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    std::string name;
+    std::function<std::shared_ptr<PoolClient>()> get_local_client;
+    Result<std::shared_ptr<RemoteCluster>> remote_cluster;
+    uint64_t& sent_bytes;  // Outlives the sender.
+  };
+
+  explicit ReplicationSender(Dependencies dependencies);
+
+ private:
+  using State = proto::ReplicationState;
+
+  Task<> run_steps();
+  // Returns the delay before the next step.
+  Task<Result<Duration>> run_step();
+  Task<Status> read_local_state();
+  Task<Status> read_remote_state();
+  Task<Result<RemoteReplication>> locate_replica(bool checks_names);
+  Task<Status> check_remote_names();
+
+  // These are for a remote that has a replica, or nothing.
+  Task<Result<Duration>> update_replica();
+  // Returns true if no rollback of the remote pool can undo its newest point.
+  bool track_remote_checkpoints();
+  Task<Status> prune_points();
+  [[nodiscard]] const State::Point* find_unsent_point() const;
+  [[nodiscard]] Duration get_time_until_next_point() const;
+  Task<Status> send_point(const State::Point& point);
+
+  // For a remote that is a source too.
+  Task<Result<Duration>> yield_to_remote_source();
+  Task<Result<uint64_t>> count_diverged_bytes(const State::Point* base);
+
+  Task<Status> take_point();
+  Task<Result<Duration>> become_replica(uint64_t base_point_id,
+                                        std::optional<uint64_t> diverged_bytes);
+  Task<> send_report();
+  Task<> report_during_copy();
+  [[nodiscard]] std::unexpected<Error> make_remote_error(const Error& error) const;
+
+  Dependencies dependencies_;
+  Runtime& runtime_;
+  const std::string& name_;
+  std::shared_ptr<PoolClient> local_client_;
+  State local_;
+  RemoteReplication remote_;  // Its pool is null while the replica's location is unknown.
+  // The ID of each point that remote_.pool has had since its checkpoint, and its journal's head
+  // then.
+  std::deque<std::pair<uint64_t, uint64_t>> uncheckpointed_points_;
+  uint64_t checkpointed_point_id_ = 0;
+  proto::ReplicationReport report_;
+  Task<> task_;
+};
+
+}  // namespace pairstore

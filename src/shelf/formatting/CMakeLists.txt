@@ -1,0 +1,1 @@
+pairstore_add_library(shelf_formatting pairstore_shelf_server pairstore_runtime_linux PkgConfig::blkid)
