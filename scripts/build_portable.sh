@@ -7,20 +7,31 @@ source "$(dirname "$0")/common.sh"
 TOOLCHAIN_PACKAGES=(
   sysroot_linux-64=2.34 gxx_linux-64=12 openssl=3.0 cli11=2.3 fmt=9 isa-l=2 libabseil=20220623
   libboost-headers=1.82 libgcrypt-devel=1 libnl=3 libprotobuf=3.21 liburing=2 mimalloc=3
-  nlohmann_json=3.11 patchelf prometheus-cpp=1 spdlog=1.11 tomlplusplus=3.3 xxhash=0.8
+  nlohmann_json=3.11 patchelf prometheus-cpp=1 spdlog=1.11 tomlplusplus=3.3 util-linux=2
+  xxhash=0.8
 )
 output_directory=$PWD/build/portable
-toolchain=$output_directory/toolchain
+toolchain=$PAIRSTORE_CACHE_DIRECTORY/toolchain-$(sha256sum <<<"${TOOLCHAIN_PACKAGES[*]}" | cut -c 1-12)
 root=$output_directory/root
 
-if [[ ! -x $toolchain/bin/patchelf || ! -f $toolchain/include/xxhash.h ]]; then
+mkdir -p "$PAIRSTORE_CACHE_DIRECTORY"
+exec {lock_descriptor}>"$toolchain.lock"
+flock "$lock_descriptor"
+if [[ ! -f $toolchain/complete ]]; then
   if ! command -v micromamba >/dev/null; then
     echo "micromamba is not in PATH; install it to download the toolchain from conda-forge" >&2
     exit 1
   fi
   print_heading "Installing the toolchain in $toolchain"
+  rm -rf "$toolchain"
   micromamba create --yes --quiet --prefix "$toolchain" --channel conda-forge "${TOOLCHAIN_PACKAGES[@]}"
+  touch "$toolchain/complete"
 fi
+exec {lock_descriptor}>&-
+# CMake would forget its options when the compiler changes.
+[[ $(readlink "$output_directory/toolchain") == "$toolchain" ]] || rm -rf "$output_directory"
+mkdir -p "$output_directory"
+ln -sfn "$toolchain" "$output_directory/toolchain"
 
 print_heading "Building $output_directory with $JOB_COUNT jobs"
 export PKG_CONFIG_LIBDIR=$toolchain/lib/pkgconfig

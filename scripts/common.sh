@@ -4,6 +4,8 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 JOB_COUNT=${PAIRSTORE_JOBS:-$(nproc)}
+# For downloads and earlier releases, which all checkouts share. Also in tests/harness/cluster.py.
+export PAIRSTORE_CACHE_DIRECTORY=${XDG_CACHE_HOME:-$HOME/.cache}/pairstore
 # Lets clones in different directories share the compiler cache.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
 
@@ -48,14 +50,19 @@ configure_unity_tree() {
   configure_tree "$@" -DCMAKE_UNITY_BUILD=ON
 }
 
+configure_clang_tree() {
+  configure_unity_tree "$@" -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_{EXE,SHARED}_LINKER_FLAGS=-fuse-ld=lld-19
+}
+
 configure_sanitizer_tree() {
-  configure_unity_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
+  configure_clang_tree build/asan -DPAIRSTORE_TEST_HOOKS=ON \
     -DPAIRSTORE_SANITIZERS=address,undefined,fuzzer-no-link
 }
 
-# Builds the directory $1. Further arguments are targets. Shows progress only on a terminal.
+# Builds the directory $1, and reports every error. Further arguments are targets. Shows progress only
+# on a terminal.
 build_tree() {
-  local options=(-j "$JOB_COUNT")
+  local options=(-j "$JOB_COUNT" -k 0)
   [[ -t 1 ]] || options+=(--quiet)
   ninja "${options[@]}" -C "$@"
 }

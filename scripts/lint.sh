@@ -13,8 +13,8 @@ install_packages '.*'
 exit_status=0
 list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_status=1
 list_files '(.*\.sh|run|postinst|prerm)' | xargs shellcheck || exit_status=1
-/usr/bin/python3 -m flake8 bench tests || exit_status=1
-/usr/bin/python3 -m mypy bench tests/harness || exit_status=1
+/usr/bin/python3 -m flake8 bench scripts tests || exit_status=1
+/usr/bin/python3 -m mypy bench scripts tests/harness || exit_status=1
 NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/manager/console/assets || exit_status=1
 /usr/bin/tsc --project src/manager/console || exit_status=1
 
@@ -27,6 +27,6 @@ for path in "$@"; do
 done
 configure_sanitizer_tree # The only tree that contains every source file.
 build_tree build/asan pairstore_protocol # Generates the protobuf headers.
-run-clang-tidy-22 -p build/asan -j "$JOB_COUNT" -quiet "${directories[@]}" 2>&1 |
-  sed -E '/^(\[ *[0-9]+\/[0-9]+\].*|[0-9]+ warnings? generated\.|)$/d' || exit_status=1
+scripts/run_clang_tidy.py build/asan "$PAIRSTORE_CACHE_DIRECTORY/clang-tidy" "$JOB_COUNT" \
+  "${directories[@]}" || exit_status=1
 exit "$exit_status"

@@ -15,7 +15,8 @@ STEP_OPERATIONS = (("request_put", b"/intents/", "intent"),
                    ("request_delete_range", b"/intents/", "completion"),
                    ("request_put", b"/volumes/", "entry"),
                    ("request_put", b"/request-effects/", "effect"),
-                   ("request_put", b"/responses/", "response"))
+                   ("request_put", b"/responses/", "response"),
+                   ("request_range", b"/responses/", "response lookup"))
 
 
 def send_range_request(cluster, method, prefix):
@@ -55,11 +56,13 @@ class EtcdProxy(http.server.ThreadingHTTPServer):
         self.is_holding = threading.Event()
         self._is_released = threading.Event()
         self._held_step = None
+        self._skip_count = 0
         self._should_forward = True
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
-    def hold_at(self, step):
-        """Hold the next transaction that reaches step, such as "before intent"."""
+    def hold_at(self, step, skip_count=0):
+        """Hold a transaction that reaches step, such as "before intent", after skip_count."""
+        self._skip_count = skip_count
         self.is_holding.clear()
         self._is_released = threading.Event()
         self._held_step = step
@@ -70,6 +73,9 @@ class EtcdProxy(http.server.ThreadingHTTPServer):
 
     def pass_step(self, step):
         if step != self._held_step:
+            return True
+        self._skip_count -= 1
+        if self._skip_count >= 0:
             return True
         self._held_step = None
         self.is_holding.set()

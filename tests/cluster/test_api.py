@@ -8,6 +8,7 @@ import yaml
 
 from harness.api import ApiClient
 from harness.cluster import REPOSITORY_ROOT
+from harness.tokens import ROLES
 
 DESCRIPTION = yaml.safe_load((REPOSITORY_ROOT / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {
@@ -41,13 +42,14 @@ def test_routes_and_roles_match_the_description(cluster):
              for route in routes if route["path"].startswith("/v1/")}
     assert roles == {key: operation["x-role"] for key, operation in OPERATIONS.items()}
 
-    reader = ApiClient(cluster, create_token(cluster, "reader", "read-only"))
-    unknown = ApiClient(cluster, "reader~" + "0" * 64)
+    clients = {role: ApiClient(cluster, create_token(cluster, role, role)) for role in ROLES}
+    unknown = ApiClient(cluster, "read-only~" + "0" * 64)
     for (method, path), role in roles.items():
         if role != "anonymous":
             validate_error(unknown.send_request(method, fill_path(path, "x"), expected_status=401))
-        if role == "administrator":
-            validate_error(reader.send_request(method, fill_path(path, "x"), expected_status=403))
+        for lower_role in ROLES[:ROLES.index(role)] if role in ROLES else ():
+            validate_error(
+                clients[lower_role].send_request(method, fill_path(path, "x"), expected_status=403))
 
 
 def test_requests_and_responses_match_the_description(cluster):
@@ -59,10 +61,23 @@ def test_requests_and_responses_match_the_description(cluster):
         ("PATCH", "/v1/volumes/{name}/limits", "db", {"iops": 5}),
         ("POST", "/v1/snapshots", "", snapshots),
         ("POST", "/v1/snapshots/restore", "", snapshots),
+        ("POST", "/v1/groups", "", {"name": "set", "volumes": ["db"]}),
+        ("POST", "/v1/groups/{name}/add", "set", {"volumes": ["db"]}),
+        ("GET", "/v1/groups/{name}", "set", None),
+        ("POST", "/v1/snapshots", "", {"name": "locked", "group": "set", "lock_seconds": 60}),
+        ("POST", "/v1/snapshots/lock", "", {"name": "locked", "group": "set", "lock_seconds": 600}),
+        ("POST", "/v1/schedules", "",
+         {"name": "hourly", "group": "set", "interval_seconds": 3600, "keep": 1}),
         ("POST", "/v1/volumes/{name}/clones", "db@first", {"name": "copy"}),
         ("POST", "/v1/hosts", "", {"name": "db1"}),
         ("PATCH", "/v1/hosts/{name}", "db1", {"nqn": "nqn.2014-08.example:db1"}),
         ("POST", "/v1/hosts/{name}/credential", "db1", None),
+        ("POST", "/v1/hosts/{name}/secrets", "db1", None),
+        ("PATCH", "/v1/hosts/{name}/labels", "db1", {"labels": {"site": "east"}}),
+        ("PUT", "/v1/hosts/{name}/group", "db1", {"group": "copy"}),
+        ("PUT", "/v1/volumes/{name}/host-groups/{group}", "copy", {"read_only": True}),
+        ("PATCH", "/v1/volumes/{name}/labels", "copy", {"labels": {"site": "east", "old": None}}),
+        ("POST", "/v1/volumes/{name}/rename", "copy", {"name": "renamed"}),
         ("POST", "/v1/hosts/{name}/overlap", "db1", {"duration_seconds": 60}),
         ("DELETE", "/v1/hosts/{name}/overlap", "db1", None),
         ("PUT", "/v1/volumes/{name}/writer", "db", {"host": ""}),
@@ -75,8 +90,11 @@ def test_requests_and_responses_match_the_description(cluster):
         *[(method, path, "", None) for (method, path), operation in OPERATIONS.items()
           if method == "GET" and "{" not in path
           and "application/json" in operation["responses"]["200"]["content"]],
+        ("DELETE", "/v1/schedules/{name}", "hourly", None),
+        ("DELETE", "/v1/groups/{name}", "set", None),
         ("DELETE", "/v1/tokens/{name}", "monitor", None),
         ("DELETE", "/v1/volumes/{name}", "db", None),
+        ("GET", "/v1/deleted-volumes", "", None),
         ("POST", "/v1/snapshots/delete", "", snapshots),
     ]:
         operation = OPERATIONS[method, path]
@@ -137,7 +155,7 @@ def test_repeated_request_with_one_key_is_applied_once(cluster):
 def test_tokens_are_revocable_audited_and_never_stored(cluster):
     token = create_token(cluster, "deploy", "administrator")
     cluster.run("token", "create", "deploy", expected_status=1)
-    assert cluster.run("token", "list").stdout.split()[2:] == ["deploy", "administrator"]
+    assert cluster.run("token", "list").stdout.split()[4:6] == ["deploy", "administrator"]
     api = ApiClient(cluster, token)
     api.send_request("POST", "/v1/volumes", {"name": "db", "size_bytes": 4096})
     api.send_request("GET", "/v1/volumes")

@@ -6,13 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.etcd import EtcdProxy, delete_prefix, read_prefix
-from harness.api import get_address
+from cluster.etcd import EtcdProxy, delete_prefix, read_prefix, write_keys
+from harness.api import ApiClient, get_address
+from harness.pairs import replace_pair_disks
 from harness.ports import reserve_ports
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from harness.writer import VerifyingWriter
 
 STEPS = ("before intent", "after intent", "before completion", "after completion")
+SYNCHRONIZATION_INTERVAL_SECONDS = 60
 
 
 @pytest.fixture
@@ -111,6 +113,47 @@ def test_late_command_of_a_frozen_manager_creates_no_duplicate(cluster, spare_po
         assert check_catalog(cluster) == ["db"]
 
 
+def test_pool_creation_that_another_manager_has_refused_does_not_run_late(cluster, spare_port):
+    def request_creation(manager_index, expected_status):
+        api = ApiClient(cluster)
+        api.address = get_address(cluster, "managers", manager_index)
+        return api.send_request("PUT", "/v1/pools/pair0-a-pool0", None, expected_status,
+                                {"Idempotency-Key": "creation"})
+
+    # Only the second manager will know that the pool has existed.
+    start_second_manager(cluster, spare_port)
+    wait_until(lambda: list(cluster.directory.glob("manager2/pair0-a-pool0.known")),
+               "the second manager knows the pool")
+    cluster.run_dev("kill", "manager")
+    replace_pair_disks(cluster, "pair0")
+    delete_prefix(cluster, "")
+    for path in cluster.directory.glob("manager/*.known"):
+        path.unlink()
+    with EtcdProxy(get_address(cluster, "etcd")) as proxy, ThreadPoolExecutor() as executor:
+        restart_manager_with_proxy(cluster, proxy)
+        proxy.hold_at("after response lookup", skip_count=1)
+        first_attempt = executor.submit(request_creation, 0, 503)
+        try:
+            assert proxy.is_holding.wait(DEFAULT_TIMEOUT_SECONDS)
+            cluster.run_dev("pause", "manager")
+            assert "has existed before" in request_creation(1, 409)["message"]
+        finally:
+            proxy.release_transaction(should_forward=True)
+            cluster.run_dev("resume", "manager")
+        assert "was fenced" in first_attempt.result()["message"]
+        proxy.shutdown()
+    assert cluster.get_pool()["epoch"] == 0
+
+
+def test_deletion_of_a_host_can_name_its_credential(cluster):
+    api = ApiClient(cluster)
+    former = api.send_request("POST", "/v1/hosts", {"name": "db1"})
+    api.send_request("DELETE", "/v1/hosts/db1", {"credential_id": former["credential_id"]})
+    current = api.send_request("POST", "/v1/hosts", {"name": "db1"})
+    api.send_request("DELETE", "/v1/hosts/db1", {"credential_id": former["credential_id"]}, 404)
+    assert api.send_request("GET", "/v1/hosts/db1") == current
+
+
 def test_one_of_concurrent_creations_succeeds(cluster):
     def create_volume(controller):
         arguments = ("volume", "create", "db", "--size", "1M", "--controller", controller)
@@ -119,6 +162,17 @@ def test_one_of_concurrent_creations_succeeds(cluster):
     with ThreadPoolExecutor(8) as executor:
         assert sorted(executor.map(create_volume, ["pair0-a", "pair0-b"] * 4)) == [0] + [1] * 7
     assert check_catalog(cluster) == ["db"]
+
+
+def test_manager_corrects_the_entries_of_pools_that_differ(cluster):
+    for name in ("lost", "misplaced", "intact"):
+        cluster.create_volume(name)
+    entries = read_prefix(cluster, "volumes/")
+    assert len(cluster.run_json("volume", "list")["volumes"]) == 3  # Fills the manager's cache.
+    delete_prefix(cluster, "volumes/lost")
+    write_keys(cluster, {"volumes/misplaced": b"pair0-b-pool0", "volumes/ghost": b"pair0-b-pool0"})
+    wait_until(lambda: read_prefix(cluster, "volumes/") == entries, "the entries are corrected",
+               timeout=SYNCHRONIZATION_INTERVAL_SECONDS + DEFAULT_TIMEOUT_SECONDS)
 
 
 def test_catalog_is_rebuilt_from_the_pools(cluster):

@@ -13,11 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster.etcd import EtcdProxy
-from cluster.test_api import OPERATIONS
+from cluster.test_api import DESCRIPTION, OPERATIONS
 from cluster.test_manager_failures import restart_manager_with_proxy, start_second_manager
 from harness.api import ApiClient, get_address, send_http_request
 from harness.gateway import Gateway
 from harness.ports import reserve_ports
+from harness.sites import connect_sites, wait_for_state
 from harness.waiting import wait_until
 
 ROUND_COUNT = 3
@@ -25,6 +26,9 @@ BLOCK_SIZE = 4096
 FIRST_MANAGER, SECOND_MANAGER = 0, 1
 CATALOG_STEPS = ("before intent", "after intent", "before completion", "before response")
 RECORD_STEPS = ("before effect", "after effect", "before response")
+# They ignore an Idempotency-Key.
+ROUTES_WITHOUT_KEY = ("/v1/attachments", "/v1/hosts/{name}/secrets", "/v1/relay/changes",
+                      "/v1/relay/commands", "/v1/relay/queries")
 
 
 @dataclasses.dataclass
@@ -94,6 +98,87 @@ def generate_scenarios(generator):
     ]
 
 
+def generate_inventory_scenarios():
+    """The same for labels, renames and host groups."""
+    def label(kind, name, value, steps):
+        return Request("PATCH", f"/v1/{kind}/{name}/labels", {"labels": {"site": value}}, steps)
+
+    # A group's mappings are separate changes, so a frozen attempt leaves some of them applied.
+    def change_group(method, path, body=None):
+        return Request(method, path, body, ())
+
+    return [
+        [label("volumes", "db", value, CATALOG_STEPS) for value in ("east", "west", None)],
+        [label("hosts", "db1", value, RECORD_STEPS) for value in ("east", "west", None)],
+        [Request("POST", "/v1/volumes/log/rename", {"name": "renamed"}),
+         Request("POST", "/v1/volumes/renamed/rename", {"name": "log"})],
+        [change_group("PUT", "/v1/hosts/db1/group", {"group": "databases"}),
+         change_group("PUT", "/v1/volumes/log/host-groups/databases"),
+         change_group("DELETE", "/v1/volumes/log/host-groups/databases"),
+         change_group("PUT", "/v1/volumes/log/host-groups/databases"),
+         change_group("PUT", "/v1/hosts/db1/group", {"group": ""}),
+         change_group("PUT", "/v1/hosts/db1/group", {"group": "databases"}),
+         change_group("DELETE", "/v1/volumes/log/host-groups/databases"),
+         change_group("PUT", "/v1/hosts/db1/group", {"group": ""})],
+    ]
+
+
+def generate_protection_scenarios(generator, uuids):
+    """The same for deleted volumes, locks, groups and schedules. uuids is by volume name."""
+    snapshots = {"name": f"locked{generator.getrandbits(32)}", "volumes": ["db"]}
+    schedule = {"name": "yearly", "group": "records", "interval_seconds": 365 * 86400, "keep": 1}
+    undeletion = ("POST", f"/v1/deleted-volumes/{uuids['moved']}/undelete", {"name": "moved"})
+    return [
+        [Request("DELETE", "/v1/volumes/moved"), Request(*undeletion),
+         Request("DELETE", "/v1/volumes/moved"), Request(*undeletion)],
+        [Request("DELETE", "/v1/volumes/purged"),
+         Request("DELETE", f"/v1/deleted-volumes/{uuids['purged']}", None, RECORD_STEPS)],
+        [Request("POST", "/v1/snapshots", snapshots),
+         Request("POST", "/v1/snapshots/lock", snapshots | {"lock_seconds": 3600})],
+        [Request("POST", "/v1/groups", {"name": "records", "volumes": ["db"]}),
+         Request("POST", "/v1/groups/records/add", {"volumes": ["log"]}),
+         Request("POST", "/v1/schedules", schedule),
+         Request("POST", "/v1/groups/records/remove", {"volumes": ["db"]}),
+         Request("DELETE", "/v1/schedules/yearly"),
+         Request("DELETE", "/v1/groups/records")],
+    ]
+
+
+def generate_replication_scenarios(credential):
+    """The same for remotes and replications. credential is for another cluster."""
+    def change_record(method, path, body=None):
+        return Request(method, path, body, RECORD_STEPS)
+
+    path = "/v1/replications/records"
+    replication = {"name": "records", "remote": "west", "volumes": ["db"], "interval_seconds": 60}
+    return [
+        [change_record("POST", "/v1/remotes/north/credential"),
+         change_record("POST", "/v1/remotes/north/credential", {"rotate": True}),
+         change_record("DELETE", "/v1/remotes/north/credential")],
+        [change_record("PUT", "/v1/remotes/west", credential),
+         Request("POST", "/v1/replications", replication),
+         Request("POST", f"{path}/add", {"volumes": ["log"]}),
+         Request("POST", f"{path}/remove", {"volumes": ["log"]}),
+         Request("DELETE", path),
+         change_record("DELETE", "/v1/remotes/west")],
+        # The test's steps are separate changes, so a frozen attempt leaves some of them applied.
+        [Request("POST", "/v1/replications/incoming/test", None, ()),
+         Request("DELETE", "/v1/volumes/replica-test", {"purge": True}),
+         Request("POST", "/v1/replications/incoming/promote"),
+         Request("POST", "/v1/replications/incoming/reverse", {"undo_promotion": True})],
+    ]
+
+
+def start_incoming_replication(cluster, other):
+    """Return a credential with which cluster can send to other."""
+    connect_sites(other.start(pool_size="128M"), "south", cluster, "east")
+    connect_sites(cluster, "east", other, "south")
+    other.run("replication", "create", "incoming", "--volume", other.create_volume("replica", "1M"),
+              "--to", "east", "--every", "365d")
+    wait_for_state(cluster, "incoming", "receiving")
+    return json.loads((cluster.directory / "south.json").read_text())
+
+
 class RequestDriver:
     def __init__(self, cluster, proxy, executor, generator):
         self.cluster, self.proxy, self.executor = cluster, proxy, executor
@@ -135,14 +220,20 @@ class RequestDriver:
             listing = self.api.send_request("GET", f"/v1/{kind}")
             assert not listing.get("errors")
             return [{key: value for key, value in item.items() if key not in ignored_keys}
-                    for item in listing[kind]]
+                    for item in listing[kind.removeprefix("deleted-")]]
 
         wait_until(lambda: not read_list("moves"), "every move has ended")
         wait_until(lambda: all(pair["state"] != "indexing" for pair in read_list("pairs")))
+        wait_until(lambda: all(entry["role"] != "demoted" for entry in read_list("replications")))
         return {"volumes": read_list("volumes", "used_bytes"),
-                "snapshots": read_list("snapshots", "exclusive_bytes"),
+                # The pool takes some snapshots by itself, and estimates the ends of locks.
+                "snapshots": [snapshot | {"locked_until": "locked_until" in snapshot}
+                              for snapshot in read_list("snapshots", "exclusive_bytes")
+                              if "schedule" not in snapshot and "replication" not in snapshot],
+                "deleted": read_list("deleted-volumes", "used_bytes", "retained_until"),
                 "pairs": read_list("pairs", "volume_count"),
                 "hosts": read_list("hosts"),
+                "remotes": read_list("remotes"),
                 "tokens": read_list("tokens"),
                 "data": self.exchange_block() if "restore" in request.path else None}
 
@@ -214,22 +305,35 @@ class RequestDriver:
 
 
 def test_scenarios_use_every_route_that_changes_something():
-    requests = [request for scenario in generate_scenarios(random.Random(0))
-                for request in scenario]
+    scenarios = generate_scenarios(random.Random(0)) + generate_protection_scenarios(
+        random.Random(0), {"moved": "1", "purged": "2"}) + generate_replication_scenarios({})
+    scenarios += generate_inventory_scenarios()
+    requests = [request for scenario in scenarios for request in scenario]
     for method, path in OPERATIONS:
+        if path in ROUTES_WITHOUT_KEY:
+            assert "IdempotencyKey" not in str(DESCRIPTION["paths"][path])
+            continue
         pattern = re.sub(r"\{\w+\}", "[^/]+", path)
         assert method == "GET" or any(
             request.method == method and re.fullmatch(pattern, request.path)
             for request in requests), f"{method} {path}"
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_every_request_has_one_outcome(unstarted_cluster, seed):
+@pytest.mark.parametrize("seed, kind", [(1, "basic"), (2, "basic"), (3, "protection"),
+                                        (4, "replication"), (5, "inventory")])
+def test_every_request_has_one_outcome(unstarted_cluster, second_cluster, seed, kind):
     cluster = unstarted_cluster.start("--pairs", 2, pool_size="128M")
-    for name in ("db", "log", "moved"):
-        cluster.create_volume(name, "1M")
+    uuids = {}
+    for name in ("db", "log", "moved", "purged"):
+        uuids[name] = cluster.run_json("volume", "show", cluster.create_volume(name, "1M"))["uuid"]
     ApiClient(cluster).send_request("POST", "/v1/hosts", {"name": "db1"})
     generator = random.Random(seed)
+    if kind == "replication":
+        credential = start_incoming_replication(cluster, second_cluster)
+    generate = {"basic": lambda: generate_scenarios(generator),
+                "inventory": generate_inventory_scenarios,
+                "protection": lambda: generate_protection_scenarios(generator, uuids),
+                "replication": lambda: generate_replication_scenarios(credential)}[kind]
     with (reserve_ports() as port, EtcdProxy(get_address(cluster, "etcd")) as proxy,
           ThreadPoolExecutor() as executor):
         start_second_manager(cluster, port)
@@ -237,7 +341,7 @@ def test_every_request_has_one_outcome(unstarted_cluster, seed):
         driver = RequestDriver(cluster, proxy, executor, generator)
         try:
             for _ in range(ROUND_COUNT):
-                scenarios = generate_scenarios(generator)
+                scenarios = generate()
                 for scenario in generator.sample(scenarios, len(scenarios)):
                     driver.run_scenario(scenario)
         finally:

@@ -1,4 +1,4 @@
-"""A test runs once for each earlier release, unless it parametrizes `release` itself."""
+"""The programs of the previous release, and the stored data of each earlier one."""
 
 import contextlib
 
@@ -11,18 +11,19 @@ from harness.writer import VerifyingWriter
 
 @pytest.fixture(params=RELEASES)
 def release(request):
+    """For load_cluster(). A test that parametrizes `release` itself selects some."""
     return request.param
 
 
 @pytest.fixture
-def release_directory(release):
-    return build_release(release)
+def release_directory():
+    return build_release()
 
 
 @pytest.fixture
-def unstarted_released(unstarted_cluster, release):
-    """The test's cluster, as the commands of the release see it."""
-    return make_release_view(unstarted_cluster, release)
+def unstarted_released(unstarted_cluster):
+    """The test's cluster, as the commands of the previous release see it."""
+    return make_release_view(unstarted_cluster)
 
 
 @pytest.fixture

@@ -1,14 +1,15 @@
 """This release replays each kind of command from the journals of each earlier release."""
 
 import dataclasses
-import random
+import hashlib
 
 import pytest
 
-from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.cluster import BINARY, CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
-from harness.releases import FIRST_RELEASE
+from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, build_release, get_release
+from harness.stored_clusters import load_cluster, make_pattern
 
 WRITE_SIZE = 64 * 1024
 VOLUMES = ("restored", "claimed", "released", "shared", "deleted", "local")
@@ -20,12 +21,20 @@ LATER_VOLUME_FIELDS = ("uuid", "reserved", "writers", "fences")
 def write_volumes(gateway, volumes, seed):
     for volume in volumes:
         handle = gateway.connect(volume)
-        handle.pwrite(random.Random(f"{volume} {seed}").randbytes(WRITE_SIZE), 512)
+        handle.pwrite(make_pattern(f"{volume} {seed}", WRITE_SIZE), 512)
         handle.zero(8192, 4096)
         handle.trim(8192, 32768)
 
 
 def run_each_command(released, release, gateway_binary):
+    def change_host(*arguments):
+        if release != PREVIOUS_RELEASE:
+            released.run("host", *arguments)
+            return
+        # This release waits for a checkpoint after a revocation, and the shelves are paused.
+        result = released.run("host", *arguments, expected_status=None)
+        assert result.returncode == 0 or "is in effect" in result.stderr, result.stderr
+
     for volume in VOLUMES:
         released.create_volume(volume, size="8M")
     host = dataclasses.replace(register_host(released, "db1", *VOLUMES[:-1]), binary=gateway_binary)
@@ -36,7 +45,9 @@ def run_each_command(released, release, gateway_binary):
     released.run("volume", "unshare", "released")
 
     administrator = dataclasses.replace(released, binary=gateway_binary)
-    with Gateway(host, VOLUMES[:-1]) as gateway, Gateway(administrator, ["local"]) as local_gateway:
+    options = ["--allow-duplicate-writes"] if gateway_binary == BINARY else []
+    with (Gateway(host, VOLUMES[:-1], *options) as gateway,
+          Gateway(administrator, ["local"]) as local_gateway):
         write_volumes(gateway, VOLUMES[:-1], seed=1)
         write_volumes(local_gateway, ["local"], seed=1)
         released.run("snapshot", "create", "s", *(f"--volume={volume}" for volume in VOLUMES))
@@ -59,41 +70,63 @@ def run_each_command(released, release, gateway_binary):
     released.run("volume", "clone", "clone", "--from", "claimed@s")
     released.run("volume", "resize", "clone", "--size", "16M")
     released.run("volume", "limit", "clone", "--iops", "5000")
-    released.run("host", "rotate", "db2", "--output", released.directory.parent / "rotated.toml")
+    change_host("rotate", "db2", "--output", released.directory.parent / "rotated.toml")
     if release != FIRST_RELEASE:
         released.run("volume", "map", "shared", "db2", "--allow-duplicate-writes")
         released.run("volume", "reserve", "clone")
         released.run("volume", "unfence", "released", "db1")
-    released.run("host", "set-nqn", "db2", "--nqn", "nqn.2014-08.org.example:db2")
-    released.run("host", "delete", "db3")
+    change_host("set-nqn", "db2", "--nqn", "nqn.2014-08.org.example:db2")
+    change_host("delete", "db3")
 
 
-def read_pool_state(released, release):
-    volumes = released.run_json("volume", "list")["volumes"]
-    fields = VOLUME_FIELDS + (() if release == FIRST_RELEASE else LATER_VOLUME_FIELDS)
-    snapshots = released.run_json("snapshot", "list")["snapshots"]
+def read_pool_state(view, release):
+    volumes = view.run_json("volume", "list")["volumes"]
+    snapshots = view.run_json("snapshot", "list")["snapshots"]
     names = [volume["name"] for volume in volumes]
     names += [f"{snapshot['volume']}@{snapshot['name']}" for snapshot in snapshots]
-    with Gateway(released, names, "--read-only") as gateway:
-        contents = {name: gateway.connect(name).pread(2 * WRITE_SIZE, 0) for name in names}
-    return ([{field: volume[field] for field in fields} for volume in volumes], contents,
-            released.run("host", "list").stdout)
+    with Gateway(view, names, "--read-only") as gateway:
+        digests = {name: hashlib.sha256(gateway.connect(name).pread(2 * WRITE_SIZE, 0)).hexdigest()
+                   for name in names}
+    fields = VOLUME_FIELDS + (() if release == FIRST_RELEASE else LATER_VOLUME_FIELDS)
+    return {"volumes": [{field: volume[field] for field in fields} for volume in volumes],
+            "digests": digests, "hosts": view.run_json("host", "list")["hosts"]}
 
 
-@pytest.mark.parametrize("is_gateway_released", [True, False], ids=["released", "new-gateway"])
-def test_each_command_is_replayed_with_its_original_result(unstarted_cluster, unstarted_released,
-                                                           release, is_gateway_released):
-    cluster, released = unstarted_cluster, unstarted_released
+def select_fields(actual, expected):
+    """Return actual without the fields that later releases have added to those of expected."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {key: select_fields(actual.get(key), value) for key, value in expected.items()}
+    if isinstance(actual, list) and isinstance(expected, list) and len(actual) == len(expected):
+        return list(map(select_fields, actual, expected))
+    return actual
+
+
+def journal_each_command(released, gateway_kind):
+    """A later gateway is one of the next release that can talk to the pool."""
+    release = get_release(released)
+    later_binary = BINARY if release == PREVIOUS_RELEASE else build_release() / "pairstore"
     released.start(settings={**STALL_TOLERANT_SETTINGS, "checkpoint.interval": "1h"})
     # The mirror still commits each record, but no checkpoint can remove one from the journals.
     released.run_dev("pause", *SHELVES)
-    run_each_command(released, release, released.binary if is_gateway_released else cluster.binary)
-    expected_state = read_pool_state(released, release)
+    run_each_command(released, release,
+                     released.binary if gateway_kind == "own-gateway" else later_binary)
+    state = read_pool_state(released, release)
     released.run_dev("pause", *WATCHDOGS, *CONTROLLERS)
     released.run_dev("kill", *WATCHDOGS, *CONTROLLERS, *SHELVES)
-    released.stop()
+    return state
 
+
+@pytest.mark.parametrize("gateway_kind", ["own-gateway", "later-gateway"])
+def test_each_command_is_replayed_with_its_original_result(unstarted_cluster, release,
+                                                           gateway_kind):
+    def verify_state():
+        state = read_pool_state(cluster, release)
+        assert state["digests"] == expected_state["digests"]
+        assert select_fields(state, expected_state) == expected_state
+
+    cluster = unstarted_cluster
+    expected_state = load_cluster(cluster, release, journal_each_command, gateway_kind)
     cluster.run_dev("up")
-    assert read_pool_state(released, release) == expected_state
+    verify_state()
     cluster.run("takeover", "pair0-a")
-    assert read_pool_state(released, release) == expected_state
+    verify_state()

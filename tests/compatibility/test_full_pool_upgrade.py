@@ -4,13 +4,13 @@ import nbd
 import pytest
 
 from harness.gateway import Gateway
-from harness.releases import ONLY_FIRST_RELEASE
+from harness.releases import FIRST_RELEASE
+from harness.stored_clusters import load_cluster
 from harness.writer import MEBIBYTE
 
 
-@ONLY_FIRST_RELEASE
-def test_overfull_pool_accepts_overwrites_and_reservations(unstarted_cluster, unstarted_released):
-    cluster, released = unstarted_cluster, unstarted_released.start(pool_size="32M")
+def overfill_pool(released):
+    released.start(pool_size="32M")
     volumes = [released.create_volume("db", "8M"), released.create_volume("imaging", "1G")]
     with Gateway(released, volumes) as gateway:
         gateway.connect("db").pwrite(b"a" * 8 * MEBIBYTE, 0)
@@ -18,7 +18,12 @@ def test_overfull_pool_accepts_overwrites_and_reservations(unstarted_cluster, un
         with pytest.raises(nbd.Error, match="ENOSPC"):
             for offset in range(0, 64 * MEBIBYTE, MEBIBYTE):
                 imaging.pwrite(b"i" * MEBIBYTE, offset)
-    released.stop()
+    return volumes
+
+
+def test_overfull_pool_accepts_overwrites_and_reservations(unstarted_cluster):
+    cluster = unstarted_cluster
+    volumes = load_cluster(cluster, FIRST_RELEASE, overfill_pool)
     cluster.run_dev("up")
 
     assert cluster.get_pools("pair0-a")[0]["used_bytes"] > 32 * MEBIBYTE

@@ -2,12 +2,14 @@
 
 import pytest
 
+from harness.disk_files import has_contents, write_contents
 from harness.gateway import Gateway
-from harness.releases import BELOW_THIRD_RELEASE, ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
+from harness.pairs import list_pair_nodes
+from harness.releases import FIRST_RELEASE, SECOND_RELEASE, STORED_RELEASES
+from harness.stored_clusters import load_cluster, make_pattern
+from harness.units import MIB
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
-
-NODE_SUFFIXES = ("a-watchdog", "b-watchdog", "a", "b", "shelf0", "shelf1", "shelf2")
 
 
 @pytest.fixture
@@ -18,10 +20,6 @@ def released(unstarted_released):
 def upgrade_nodes(released, cluster, *nodes):
     released.run_dev("kill", *nodes)
     cluster.run_dev("start", *nodes)
-
-
-def list_pair_nodes(pair):
-    return [f"{pair}-{suffix}" for suffix in NODE_SUFFIXES]
 
 
 def test_move_in_progress_finishes_after_the_upgrade(unstarted_cluster, released):
@@ -45,41 +43,48 @@ def test_move_in_progress_finishes_after_the_upgrade(unstarted_cluster, released
         assert gateway.connect("data@old").pread(len(snapshot_contents), 0) == snapshot_contents
 
 
-@ONLY_FIRST_RELEASE
-def test_moves_are_refused_until_both_pairs_and_the_manager_are_upgraded(unstarted_cluster,
-                                                                         released):
+def begin_move(released):
+    released.start("--pairs", 2, settings={"checkpoint.interval": "1h"})
+    released.create_volume("data")
+    for name in ("data@old", "data"):
+        with Gateway(released, ["data"]) as gateway:
+            write_contents(gateway.connect("data"), make_pattern(name, 4 * MIB))
+        if "@" in name:
+            released.run("snapshot", "create", name)
+    released.run("volume", "move", "data", "--to=pair1-a", "--max-bandwidth=1M", "--no-wait")
+    wait_until(lambda: released.run_json("move", "list")["moves"][0]["copied_bytes"])
+    released.run_dev("kill", "manager", *list_pair_nodes("pair0"), *list_pair_nodes("pair1"))
+
+
+@pytest.mark.parametrize("release", STORED_RELEASES)
+def test_stored_move_finishes_after_the_upgrade(unstarted_cluster, release):
     cluster = unstarted_cluster
-    released.create_volume("old", controller="pair1-a")
-    released.create_volume("new")
-
-    def get_refusal(view, volume, pair):
-        return view.run("volume", "move", volume, "--to", pair, expected_status=1).stderr
-
-    upgrade_nodes(released, cluster, *list_pair_nodes("pair0"))
-    cluster.wait_for_pools(state="online")
-    assert "upgrade the managers" in get_refusal(released, "new", "pair1")
-    assert "upgrade the managers" in get_refusal(released, "old", "pair0")
-
-    upgrade_nodes(released, cluster, "manager")
-    wait_until(lambda: not cluster.run("move", "list", expected_status=None).returncode)
-    assert "upgrade its pair" in get_refusal(cluster, "new", "pair1")
-    assert "upgrade its pair" in get_refusal(cluster, "old", "pair0")
+    load_cluster(cluster, release, begin_move)
+    cluster.run_dev("up")
+    wait_until(lambda: not cluster.run_json("move", "list")["moves"], "the move ends", 180)
+    assert cluster.run_json("volume", "show", "data")["pool"] == "pair1-a-pool0"
+    for name in ("data@old", "data"):
+        assert has_contents(cluster, name, make_pattern(name, 4 * MIB))
 
 
-def upgrade_with_unrecorded_group(released, cluster, *names):
+def take_unrecorded_group(released, *names):
+    released.start("--pairs", 2, settings={"checkpoint.interval": "1h"})
     for name in names:
         released.create_volume(name, "32M")
     released.run("snapshot", "create", "nightly", *(f"--volume={name}" for name in names))
-    upgrade_nodes(released, cluster, "manager", *list_pair_nodes("pair0"),
-                  *list_pair_nodes("pair1"))
-    cluster.wait_for_pools(state="online")
+    released.run_dev("kill", "manager", *list_pair_nodes("pair0"), *list_pair_nodes("pair1"))
+
+
+def upgrade_with_unrecorded_group(cluster, release, *names):
+    load_cluster(cluster, release, take_unrecorded_group, *names)
+    cluster.run_dev("up")
     wait_until(lambda: not cluster.run("move", "list", expected_status=None).returncode)
 
 
-@BELOW_THIRD_RELEASE
-def test_unrecorded_groups_warn_and_drain_together(unstarted_cluster, released):
+@pytest.mark.parametrize("release", [FIRST_RELEASE, SECOND_RELEASE])
+def test_unrecorded_groups_warn_and_drain_together(unstarted_cluster, release):
     cluster = unstarted_cluster
-    upgrade_with_unrecorded_group(released, cluster, "data", "log", "index")
+    upgrade_with_unrecorded_group(cluster, release, "data", "log", "index")
     assert cluster.run("snapshot", "list").stdout.count("unknown") == 3
 
     warning = cluster.run("volume", "move", "index", "--to", "pair1").stderr
@@ -88,10 +93,9 @@ def test_unrecorded_groups_warn_and_drain_together(unstarted_cluster, released):
     assert "moved data,log to pool pair1" in drain.stdout and "warning" not in drain.stderr
 
 
-@ONLY_PREVIOUS_RELEASE
-def test_drain_splits_an_unrecorded_group_that_does_not_fit(unstarted_cluster, released):
+def test_drain_splits_an_unrecorded_group_that_does_not_fit(unstarted_cluster):
     cluster = unstarted_cluster
-    upgrade_with_unrecorded_group(released, cluster, "archive", "data", "log")
+    upgrade_with_unrecorded_group(cluster, SECOND_RELEASE, "archive", "data", "log")
     cluster.run("snapshot", "create", "recorded", "--volume=data", "--volume=log")
     cluster.run("volume", "reserve", "archive")
     for pool in ("pair1-a", "pair1-b"):
@@ -107,7 +111,6 @@ def test_drain_splits_an_unrecorded_group_that_does_not_fit(unstarted_cluster, r
     assert "moved archive to pool pair1" in cluster.run("pair", "drain", "pair0").stdout
 
 
-@ONLY_PREVIOUS_RELEASE
 @pytest.mark.parametrize("upgrades_manager", [False, True])
 def test_recorded_group_moves_to_an_older_pair_and_back(unstarted_cluster, released,
                                                         upgrades_manager):
@@ -123,5 +126,10 @@ def test_recorded_group_moves_to_an_older_pair_and_back(unstarted_cluster, relea
     released.run_dev("kill", *list_pair_nodes("pair1"))
     released.run_dev("start", *list_pair_nodes("pair1"))
     cluster.wait_for_pools(state="online")
+    if upgrades_manager:
+        refusal = cluster.run("volume", "move", *names, "--to", "pair0", expected_status=1)
+        assert "upgrade its pair first" in refusal.stderr
+        upgrade_nodes(released, cluster, *list_pair_nodes("pair1"))
+        cluster.wait_for_pools(state="online")
     cluster.run("volume", "move", *names, "--to", "pair0")
     assert len(cluster.run_json("snapshot", "list")["snapshots"]) == 2

@@ -1,20 +1,19 @@
-"""NVMe hosts of a pair that release 0.1.0 has set up."""
-
-import time
+"""NVMe hosts of a pair that an earlier release has set up."""
 
 import pytest
 
-from harness.cluster import CONTROLLERS, PAIR_NODES, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
-from harness.nvme_initiator import (INVALID_OPCODE, SECTOR_SIZE, SUCCESS, WRITE_PROTECTED,
-                                    NvmeInitiator, get_namespace_id)
-from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, make_release_view
+from harness.cluster import CONTROLLERS, PAIR_NODES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.nvme_initiator import (SECTOR_SIZE, SUCCESS, WRITE_PROTECTED, NvmeInitiator,
+                                    get_namespace_id)
+from harness.releases import FIRST_RELEASE, SECOND_RELEASE, make_release_view
+from harness.stored_clusters import load_cluster
 from harness.waiting import wait_until
 
 SETTINGS = {**STALL_TOLERANT_SETTINGS, "giveback.automatic": False, "checkpoint.interval": "1h"}
 
 
-def create_shared_volume(released):
-    """Return an NVMe host that has written the shared volume, and the namespace's ID and UUID."""
+def create_shared_volume(released, stop_kind):
+    """Let an NVMe host write a shared volume. Return the namespace's ID and UUID."""
     released.start(settings=SETTINGS)
     volumes = [released.create_volume(name) for name in ("shared", "private")]
     initiator = NvmeInitiator(released, "db1", *volumes)
@@ -22,12 +21,15 @@ def create_shared_volume(released):
     namespace_id = get_namespace_id(released, "shared")
     path = initiator.connect_path("pair0-a")
     assert path.write_sector(namespace_id, b"a") == SUCCESS
-    return initiator, namespace_id, path.read_namespace_uuid(namespace_id)
+    uuid = path.read_namespace_uuid(namespace_id)
+    if stop_kind == "dirty-journals":
+        released.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
+    return namespace_id, uuid
 
 
-def connect_owner(cluster, initiator):
+def connect_owner(cluster):
     [pool] = cluster.wait_for_pools("pair0-a", state="online")
-    return initiator.connect_path(pool["current_owner"])
+    return NvmeInitiator(cluster, "db1", is_registered=True).connect_path(pool["current_owner"])
 
 
 def has_grant(cluster):
@@ -35,21 +37,16 @@ def has_grant(cluster):
 
 
 @pytest.mark.parametrize("is_granted", [False, True], ids=["default", "granted"])
-@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
-def test_only_the_operator_grants_duplicate_writes(unstarted_cluster, is_crash, is_granted):
+@pytest.mark.parametrize("stop_kind", ["clean-stop", "dirty-journals"])
+def test_only_the_operator_grants_duplicate_writes(unstarted_cluster, stop_kind, is_granted):
     cluster = unstarted_cluster
-    released = make_release_view(cluster, FIRST_RELEASE)
-    initiator, namespace_id, uuid = create_shared_volume(released)
-
-    if is_crash:
-        released.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
-    released.stop()
+    namespace_id, uuid = load_cluster(cluster, FIRST_RELEASE, create_shared_volume, stop_kind)
     if is_granted:
         with cluster.config_path.open("a") as cluster_file:
             cluster_file.write("\n[upgrade]\nallow_duplicate_writes = true\n")
     cluster.run_dev("up")
 
-    path = connect_owner(cluster, initiator)
+    path = connect_owner(cluster)
     assert path.read_namespace_uuid(namespace_id) == uuid
     assert path.read_namespace_nguid(namespace_id) == bytes(16)
     assert path.read_sector(namespace_id).data == b"a" * SECTOR_SIZE
@@ -63,37 +60,42 @@ def test_only_the_operator_grants_duplicate_writes(unstarted_cluster, is_crash, 
     # The decision is stored, so a replay under the opposite setting keeps it.
     cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
     cluster.run_dev("up", "--set", f"upgrade.allow_duplicate_writes={not is_granted}")
-    path = connect_owner(cluster, initiator)
+    path = connect_owner(cluster)
     assert path.write_sector(namespace_id, b"c") == expected_status
     cluster.run("volume", "map", "shared", "db1", "--allow-duplicate-writes")
     assert path.write_sector(namespace_id, b"d") == SUCCESS
 
 
-def test_grant_in_a_journal_of_the_previous_release_stays(unstarted_cluster):
-    cluster = unstarted_cluster
-    first_release = make_release_view(cluster, FIRST_RELEASE)
-    initiator, namespace_id, _ = create_shared_volume(first_release)
-    first_release.stop()
-    previous_release = make_release_view(cluster, PREVIOUS_RELEASE)
-    previous_release.run_dev("up")
-    assert connect_owner(previous_release, initiator).write_sector(namespace_id, b"b") == SUCCESS
-    assert previous_release.get_pools("pair0-a")[0]["journal_used_bytes"] > 0
-    previous_release.run_dev("kill", *PAIR_NODES)
-    previous_release.stop()
+def journal_grant_in_second_release(released):
+    namespace_id, _ = create_shared_volume(released, "clean-stop")
+    released.stop()
+    second_release = make_release_view(released, SECOND_RELEASE)
+    second_release.run_dev("up")
+    assert connect_owner(second_release).write_sector(namespace_id, b"b") == SUCCESS
+    assert second_release.get_pool()["journal_used_bytes"] > 0
+    second_release.run_dev("kill", *PAIR_NODES)
+    return namespace_id
 
+
+def test_grant_in_a_journal_of_the_second_release_stays(unstarted_cluster):
+    cluster = unstarted_cluster
+    namespace_id = load_cluster(cluster, FIRST_RELEASE, journal_grant_in_second_release)
     cluster.run_dev("up")
-    assert connect_owner(cluster, initiator).write_sector(namespace_id, b"c") == SUCCESS
+    assert connect_owner(cluster).write_sector(namespace_id, b"c") == SUCCESS
     assert has_grant(cluster)
+
+
+def map_volume_to_nvme_host(released):
+    released.start(settings={**SETTINGS, "checkpoint.interval": "200ms"})
+    NvmeInitiator(released, "db1", released.create_volume("old"))
 
 
 def test_only_volumes_from_after_the_upgrade_have_an_nguid(unstarted_cluster):
     """Linux removes a device whose identifiers change, or differ between its paths."""
     cluster = unstarted_cluster
-    released = make_release_view(cluster, PREVIOUS_RELEASE)
-    released.start(settings={**SETTINGS, "checkpoint.interval": "200ms"})
-    initiator = NvmeInitiator(released, "db1", released.create_volume("old"))
-    released.stop()
+    load_cluster(cluster, SECOND_RELEASE, map_volume_to_nvme_host)
     cluster.run_dev("up")
+    initiator = NvmeInitiator(cluster, "db1", is_registered=True)
     cluster.wait_for_pools(mirror_state="in_sync")
     cluster.run("volume", "map", cluster.create_volume("new"), "db1")
     old_id, new_id = (get_namespace_id(cluster, name) for name in ("old", "new"))
@@ -106,43 +108,3 @@ def test_only_volumes_from_after_the_upgrade_have_an_nguid(unstarted_cluster):
         cluster.wait_for_pools(journal_used_bytes=0)
         cluster.stop()
         cluster.run_dev("up")
-
-
-def test_namespace_announces_reservations_only_once_both_controllers_have_them(unstarted_cluster):
-    cluster = unstarted_cluster
-    released = make_release_view(cluster, PREVIOUS_RELEASE).start(settings=SETTINGS)
-    initiator = NvmeInitiator(released, "db1", released.create_volume("data"))
-    namespace_id = get_namespace_id(released, "data")
-    for controller, capabilities, status in [("pair0-a", 0, INVALID_OPCODE),
-                                             ("pair0-b", 0xFF, SUCCESS)]:
-        cluster.run_dev("kill", f"{controller}-watchdog", controller)
-        cluster.run_dev("start", controller, f"{controller}-watchdog")
-        cluster.wait_for_pools(takeover_possible=True)
-        cluster.run("giveback", "pair0-a")
-        path = initiator.connect_path("pair0-a")
-        assert path.register_reservation_key(namespace_id, 1) == status
-        assert path.identify_namespace(namespace_id)[31] == capabilities
-
-
-def test_reservations_work_if_the_partner_is_upgraded_during_a_resync(unstarted_cluster):
-    cluster = unstarted_cluster
-    released = make_release_view(cluster, PREVIOUS_RELEASE).start(
-        settings={**SETTINGS, "detection.peer_timeout": "20s", "detection.shelf_timeout": "20s"})
-    initiator = NvmeInitiator(released, "db1", released.create_volume("data"))
-    namespace_id = get_namespace_id(released, "data")
-    cluster.run_dev("kill", "pair0-a")
-    cluster.run_dev("start", "pair0-a")
-    cluster.wait_for_pools(takeover_possible=True)
-    cluster.run("giveback", "pair0-a")
-    cluster.wait_for_pools(takeover_possible=True)
-
-    # Without an alert, the owner starts resyncs at the feature level of the last heartbeat.
-    cluster.run_dev("kill", "pair0-b-watchdog")
-    cluster.run_dev("kill", "pair0-b")
-    time.sleep(0.5)
-    cluster.run_dev("pause", *SHELVES)
-    time.sleep(0.5)  # One of them now waits for its mailbox record.
-    cluster.run_dev("start", "pair0-b", "pair0-b-watchdog")
-    cluster.run_dev("resume", *SHELVES)
-    cluster.wait_for_pools(takeover_possible=True)
-    assert initiator.connect_path("pair0-a").register_reservation_key(namespace_id, 1) == SUCCESS

@@ -2,21 +2,21 @@
 
 import contextlib
 import dataclasses
+import shutil
 import signal
-import subprocess
+from pathlib import Path
 
 import pytest
 
 from end_to_end.test_writers import ReconnectingClient
-from harness.cluster import COMMAND_TIMEOUT_SECONDS, PAIR_NODES
-from harness.controller_proxy import ControllerProxy
+from harness.cluster import PAIR_NODES
 from harness.gateway import Gateway
-from harness.hosts import register_host
-from harness.machines import make_machine
-from harness.releases import AFTER_FIRST_RELEASE, ONLY_FIRST_RELEASE
-from harness.waiting import wait_until
+from harness.hosts import get_host_view, register_host
+from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, SECOND_RELEASE, THIRD_RELEASE
+from harness.stored_clusters import load_cluster, make_stored_machine
 
 SECTOR_SIZE = 512
+SETTINGS = {"giveback.automatic": False, "checkpoint.interval": "1h"}
 
 
 def write_sector(handle, character):
@@ -30,9 +30,19 @@ def upgrade_cluster(released, cluster):
     return cluster
 
 
-@ONLY_FIRST_RELEASE
-@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
-def test_replay_keeps_the_released_results(unstarted_cluster, released, is_crash):
+@contextlib.contextmanager
+def restore_socket_directory(socket_path):
+    """A claim names the socket of its gateway, which was in a temporary directory."""
+    Path(socket_path).parent.mkdir(exist_ok=True)
+    try:
+        yield Path(socket_path)
+    finally:
+        shutil.rmtree(Path(socket_path).parent)
+
+
+def change_volumes_under_a_gateway(released, stop_kind):
+    """Later releases refuse these commands, or fence the gateway. Return its socket's path."""
+    released.start(settings=SETTINGS)
     volumes = [released.create_volume(name) for name in ("restored", "deleted")]
     released.create_volume("taken")
     first, second = (register_host(released, name, "taken") for name in ("db1", "db2"))
@@ -47,92 +57,65 @@ def test_replay_keeps_the_released_results(unstarted_cluster, released, is_crash
         write_sector(handle, "b")
         released.run("snapshot", "restore", "restored@first", "--yes")
         released.run("volume", "delete", "deleted")
-        if is_crash:
-            released.run_dev("kill", *PAIR_NODES)
-        released.stop()
-        cluster = unstarted_cluster
-        cluster.run_dev("up")
+        gateway.process.kill()
+    if stop_kind == "dirty-journals":
+        released.run_dev("kill", *PAIR_NODES)
+    return str(gateway.socket_path)
 
+
+@pytest.mark.parametrize("stop_kind", ["clean-stop", "dirty-journals"])
+def test_replay_keeps_the_released_results(unstarted_cluster, stop_kind):
+    cluster = unstarted_cluster
+    socket_path = load_cluster(cluster, FIRST_RELEASE, change_volumes_under_a_gateway, stop_kind)
+    cluster.run_dev("up")
+
+    listing = cluster.run_json("volume", "list")["volumes"]
+    assert {volume["name"]: volume["fences"] for volume in listing} == {"restored": [], "taken": []}
+    with (restore_socket_directory(socket_path) as path,
+          Gateway(cluster, ["restored"], socket_path=path) as gateway):
+        handle = gateway.connect("restored")
         assert handle.pread(SECTOR_SIZE, 0) == b"a" * SECTOR_SIZE
         write_sector(handle, "c")
-        listing = cluster.run_json("volume", "list")["volumes"]
-        assert {volume["name"]: volume["fences"] for volume in listing} == {
-            "restored": [], "taken": []}
-        refusal = cluster.run("volume", "delete", "restored", expected_status=1).stderr
-        assert str(gateway.socket_path) in refusal
-
-        gateway.process.kill()
-        gateway.process.wait()
-        with Gateway(cluster, ["restored"], socket_path=gateway.socket_path) as upgraded:
-            write_sector(upgraded.connect("restored"), "d")
+        handle.shutdown()
     cluster.run("volume", "delete", "restored")
 
 
-@ONLY_FIRST_RELEASE
-@pytest.mark.parametrize("is_gateway_released", [False, True], ids=["new-gateway", "old-gateway"])
-def test_released_programs_write_beside_a_gateway_of_their_machine(
-        unstarted_cluster, released, release_directory, is_gateway_released):
-    def append_record(view):
-        return subprocess.run([release_directory / "append_records", view.config_path, "data"],
-                              input="record\n", capture_output=True, text=True,
-                              timeout=COMMAND_TIMEOUT_SECONDS)
-
-    released.create_volume("data", size="1M")
-    cluster = upgrade_cluster(released, unstarted_cluster)
-    with (Gateway(released if is_gateway_released else cluster, ["data"]) as gateway,
-          ControllerProxy(cluster) as other_machine):
-        handle = gateway.connect("data")
-        write_sector(handle, "a")
-        for killed_nodes in (["pair0-a"], []):
-            assert "attached for writing" in append_record(other_machine.view).stderr
-            assert append_record(cluster).returncode == 0
-            released.run("bench", "data", "--duration", "200ms", "--overwrite")
-            write_sector(handle, "b")
-            for node in killed_nodes:
-                cluster.run_dev("kill", node)
-                write_sector(handle, "c")
-    cluster.run("volume", "delete", "data")
+def make_writer_machine(cluster, kind, host_name, machine_name=None):
+    view = get_host_view(cluster, host_name) if kind == "registered" else cluster
+    return make_stored_machine(view, machine_name or host_name)
 
 
-@ONLY_FIRST_RELEASE
-def test_released_program_is_compared_with_a_gateway_from_before_the_upgrade(
-        unstarted_cluster, released):
-    released.create_volume("data", size="1M")
-    bench = ["bench", "data", "--duration", "200ms", "--overwrite"]
-    with Gateway(released, ["data"]) as gateway:
-        write_sector(gateway.connect("data"), "a")
-        cluster = upgrade_cluster(released, unstarted_cluster)
-        with ControllerProxy(cluster) as proxy:
-            other_machine = dataclasses.replace(proxy.view, binary=released.binary)
-            assert "attached for writing" in other_machine.run(*bench, expected_status=1).stderr
-        wait_until(lambda: subprocess.run(released.make_command(*bench)).returncode == 0)
-
-
-@AFTER_FIRST_RELEASE
-@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
-def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, released, tmp_path, kind):
-    def upgrade_machine(machine):
-        return dataclasses.replace(machine, binary=unstarted_cluster.binary)
-
-    def get_attach_error(machine):
-        return upgrade_machine(machine).run("attach", "data", "--socket", tmp_path / "new.sock",
-                                            expected_status=1).stderr
-
+def take_volume_from_another_machine(released, kind):
+    """Return the path of the socket of the claim's holder."""
+    released.start(settings=SETTINGS)
     released.create_volume("data")
-    fenced_host, holding_host = (
-        register_host(released, name, "data") if kind == "registered" else released
-        for name in ("db1", "db2"))
-    fenced, holder = make_machine(fenced_host, "db1"), make_machine(holding_host, "db2")
-    with Gateway(fenced, ["data"]), Gateway(holder, ["data"], "--force") as gateway:
-        write_sector(gateway.connect("data"), "a")
-        cluster = upgrade_cluster(released, unstarted_cluster)
-        assert "volume unfence" in get_attach_error(fenced)
-        assert "attached for writing" in get_attach_error(make_machine(holding_host, "clone"))
-        gateway.process.kill()
-        gateway.process.wait()
-        holder = upgrade_machine(holder)
-        with Gateway(holder, ["data"], socket_path=gateway.socket_path) as upgraded:
-            write_sector(upgraded.connect("data"), "b")
+    for name in ("db1", "db2") if kind == "registered" else ():
+        register_host(released, name, "data")
+    fenced, holder = (make_writer_machine(released, kind, name) for name in ("db1", "db2"))
+    with Gateway(fenced, ["data"]) as first, Gateway(holder, ["data"], "--force") as second:
+        write_sector(second.connect("data"), "a")
+        released.stop()
+        for gateway in (first, second):
+            gateway.process.kill()
+    return str(second.socket_path)
+
+
+@pytest.mark.parametrize("release", [SECOND_RELEASE, THIRD_RELEASE, PREVIOUS_RELEASE])
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, release, tmp_path, kind):
+    def get_attach_error(*names):
+        return make_writer_machine(cluster, kind, *names).run(
+            "attach", "data", "--socket", tmp_path / "new.sock", expected_status=1).stderr
+
+    cluster = unstarted_cluster
+    socket_path = load_cluster(cluster, release, take_volume_from_another_machine, kind)
+    cluster.run_dev("up")
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", takeover_possible=True)
+    assert "volume unfence" in get_attach_error("db1")
+    assert "attached for writing" in get_attach_error("db2", "clone")
+    with (restore_socket_directory(socket_path) as path,
+          Gateway(make_writer_machine(cluster, kind, "db2"), ["data"], socket_path=path) as holder):
+        write_sector(holder.connect("data"), "b")
     assert cluster.run_json("volume", "show", "data")["writers"] == []
 
 

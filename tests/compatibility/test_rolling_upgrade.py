@@ -1,4 +1,4 @@
-"""A pair upgrades from an earlier release under verified load, one node at a time."""
+"""A pair upgrades from the previous release under verified load, one node at a time."""
 
 import dataclasses
 import os
@@ -11,10 +11,7 @@ from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.redundancy import wait_for_redundancy
-from harness.releases import AFTER_FIRST_RELEASE
 from harness.waiting import wait_until
-
-pytestmark = AFTER_FIRST_RELEASE
 
 # The harness turns journal.sync off, but a deployed cluster has it.
 DEPLOYED_SETTINGS = {"journal.sync": True, "giveback.automatic": False}
@@ -75,12 +72,8 @@ def test_rolling_restart_upgrades_a_loaded_pair(unstarted_cluster, unstarted_rel
 
 def test_rolling_restart_reports_controllers_that_keep_the_old_program(unstarted_cluster,
                                                                        unstarted_released):
-    cluster = dataclasses.replace(unstarted_cluster,
-                                  binary=unstarted_cluster.directory / "bin" / "pairstore")
-    install_program(unstarted_released.binary, cluster.binary)
-    cluster.start(settings=DEPLOYED_SETTINGS)
-    cluster.binary.rename(cluster.binary.with_suffix(".old"))
-    install_program(unstarted_cluster.binary, cluster.binary)
+    cluster = unstarted_cluster
+    unstarted_released.start(settings=DEPLOYED_SETTINGS)
     assert "still runs on pair0-a, pair0-b" in cluster.run("rolling-restart",
                                                            expected_status=1).stderr
 

@@ -6,39 +6,41 @@ import pytest
 
 from harness.damaged_pool import BLOCK_SIZE, LOST_OFFSET, MIB, SECTOR_SIZE, SETTINGS, DamagedPool
 from harness.gateway import Gateway
-from harness.releases import ONLY_FIRST_RELEASE
+from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, STORED_RELEASES
+from harness.stored_clusters import load_cluster, make_pattern
 from harness.waiting import wait_until
 
-VOLUME_SIZE = 8 * MIB
-
-
-@pytest.fixture
-def released(unstarted_released):
-    return unstarted_released
+RECORDS = make_pattern("records", 16 * MIB)
 
 
 class AgedVolumes:
     """Random changes to a family of volumes and snapshots, beside a model of their blocks."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, volume_mib):
+        self.volume_size = volume_mib * MIB
         self.generator = random.Random(seed)
         self.blocks = {"v0": {}}  # By name, then by block index. Each write has distinct contents.
         self.name_count = 0
+        self.block_count = 0
+
+    def make_value(self):
+        self.block_count += 1
+        return f"{self.block_count:16}"
 
     def change_contents(self, cluster, name):
         with Gateway(cluster, [name]) as gateway:
             handle = gateway.connect(name)
             for _ in range(60):
-                count = self.generator.choice([1, 1, 3, 70, 400])
-                first = self.generator.randrange(VOLUME_SIZE // BLOCK_SIZE - count)
+                count = self.generator.choice([1, 1, 3, 70, 50 * self.volume_size // MIB])
+                first = self.generator.randrange(self.volume_size // BLOCK_SIZE - count)
                 indexes = range(first, first + count)
                 if self.generator.random() < 0.1:
                     handle.trim(count * BLOCK_SIZE, first * BLOCK_SIZE)
                     for index in indexes:
                         self.blocks[name].pop(index, None)
                 else:
-                    written = {index: self.generator.randbytes(16) for index in indexes}
-                    handle.pwrite(b"".join(value * 256 for value in written.values()),
+                    written = {index: self.make_value() for index in indexes}
+                    handle.pwrite("".join(value * 256 for value in written.values()).encode(),
                                   first * BLOCK_SIZE)
                     self.blocks[name].update(written)
 
@@ -64,9 +66,9 @@ class AgedVolumes:
     def verify_pool(self, cluster):
         with Gateway(cluster, list(self.blocks)) as gateway:
             for name, blocks in self.blocks.items():
-                expected = b"".join(blocks.get(index, bytes(16)) * 256
-                                    for index in range(VOLUME_SIZE // BLOCK_SIZE))
-                is_equal = gateway.connect(name).pread(VOLUME_SIZE, 0) == expected
+                expected = "".join(blocks.get(index, "\0" * 16) * 256
+                                   for index in range(self.volume_size // BLOCK_SIZE)).encode()
+                is_equal = gateway.connect(name).pread(self.volume_size, 0) == expected
                 assert is_equal, name
         values = {value for blocks in self.blocks.values() for value in blocks.values()}
         wait_until(
@@ -74,14 +76,26 @@ class AgedVolumes:
             "the used bytes are those of the distinct blocks")
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_aged_store_keeps_its_contents_and_used_space(unstarted_cluster, released, seed):
-    cluster = unstarted_cluster
-    released.start(pool_size="128M", settings={"checkpoint.interval": "50ms"})
-    released.create_volume("v0", str(VOLUME_SIZE))
-    volumes = AgedVolumes(seed)
+def age_store(released, seed, volume_mib):
+    released.start(pool_size=f"{16 * volume_mib}M", journal_size=f"{4 * volume_mib}M",
+                   settings={"checkpoint.interval": "50ms"})
+    released.create_volume("v0", f"{volume_mib}M")
+    volumes = AgedVolumes(seed, volume_mib)
     volumes.run_rounds(released, 20)
-    released.stop()
+    blocks = {name: sorted(values.items()) for name, values in volumes.blocks.items()}
+    return blocks, volumes.name_count, volumes.block_count
+
+
+# The archives are of smaller pools, because stale data does not compress.
+@pytest.mark.parametrize("release, seed, volume_mib", [
+    *((release, seed, 2) for seed, release in enumerate(STORED_RELEASES)),
+    *((PREVIOUS_RELEASE, seed, 8) for seed in range(2))])
+def test_aged_store_keeps_its_contents_and_used_space(unstarted_cluster, release, seed, volume_mib):
+    cluster = unstarted_cluster
+    volumes = AgedVolumes(f"{seed} after the upgrade", volume_mib)
+    blocks, volumes.name_count, volumes.block_count = load_cluster(
+        cluster, release, age_store, seed, volume_mib)
+    volumes.blocks = {name: dict(items) for name, items in blocks.items()}
     cluster.run("check")
 
     cluster.run_dev("up")
@@ -92,21 +106,26 @@ def test_aged_store_keeps_its_contents_and_used_space(unstarted_cluster, release
     cluster.run("check")
 
 
-@ONLY_FIRST_RELEASE
-def test_block_that_the_release_discarded_is_listed(unstarted_cluster, released):
-    released.start(settings=SETTINGS)
+def discard_damaged_block(released):
+    released.start(pool_size="64M", settings=SETTINGS)
     with Gateway(released, [released.create_volume("records")]) as gateway:
-        pool = DamagedPool(released, gateway.connect("records"))
+        pool = DamagedPool(released, gateway.connect("records"), RECORDS)
         pool.damage_lost_block()
         pool.write(LOST_OFFSET, b"s" * SECTOR_SIZE)
         pool.wait_for_checkpoint()
-        released.stop()
-        pool.restore_rows()
-        pool.cluster = unstarted_cluster
-        pool.cluster.run_dev("up")
+    released.stop()
+    pool.restore_rows()
 
-        wait_until(pool.list_losses, "the block is listed")
-        assert pool.list_reported_blocks() == pool.list_unreadable_blocks() == [LOST_OFFSET]
-        assert "destroyed" in pool.cluster.run("loss", "list").stdout
-        pool.write(LOST_OFFSET, b"n" * BLOCK_SIZE)
-        pool.expect_no_loss()
+
+def test_block_that_the_release_discarded_is_listed(unstarted_cluster, start_gateway):
+    cluster = unstarted_cluster
+    load_cluster(cluster, FIRST_RELEASE, discard_damaged_block)
+    cluster.run_dev("up")
+    pool = DamagedPool(cluster, start_gateway("records").connect("records"), RECORDS,
+                       is_written=True)
+
+    wait_until(pool.list_losses, "the block is listed")
+    assert pool.list_reported_blocks() == pool.list_unreadable_blocks() == [LOST_OFFSET]
+    assert "destroyed" in cluster.run("loss", "list").stdout
+    pool.write(LOST_OFFSET, b"n" * BLOCK_SIZE)
+    pool.expect_no_loss()

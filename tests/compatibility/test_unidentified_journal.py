@@ -1,30 +1,34 @@
 """A journal of release 0.1.0 has no UUID, so that of another installation looks outdated."""
 
-import dataclasses
-import random
-
 from harness.cluster import Cluster
 from harness.disk_files import fill_volume, has_contents
-from harness.releases import build_release
+from harness.releases import FIRST_RELEASE
+from harness.stored_clusters import load_cluster, make_pattern
 
-CONTENTS = random.Random(1).randbytes(2**20)
+CONTENTS = make_pattern("own", 2**20)
 SIZES = {"pool_size": "32M", "journal_size": "8M"}
 HEADER_SIZE = 4096
 
 
-def test_resync_keeps_the_records_of_a_foreign_journal(unstarted_cluster, tmp_path):
-    cluster = unstarted_cluster
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-    with Cluster(tmp_path / "foreign", released.base_port, released.binary) as foreign:
-        foreign.start(**SIZES)
-        fill_volume(foreign, foreign.create_volume("db", size="1M"), CONTENTS[::-1])
+def write_foreign_pool(released):
+    released.start(**SIZES)
+    fill_volume(released, released.create_volume("db", size="1M"), CONTENTS[::-1])
+
+
+def write_pool_with_high_epochs(released):
     released.start(**SIZES)
     fill_volume(released, released.create_volume("db", size="1M"), CONTENTS)
     # A journal that knows higher epochs than the shelves is refused.
     for controller in ("pair0-a", "pair0-b") * 2:
         released.run("takeover", controller)
         released.run("giveback", controller)
-    released.stop()
+
+
+def test_resync_keeps_the_records_of_a_foreign_journal(unstarted_cluster, tmp_path):
+    cluster = unstarted_cluster
+    foreign = Cluster(tmp_path / "foreign" / "cluster", cluster.base_port)
+    load_cluster(foreign, FIRST_RELEASE, write_foreign_pool)
+    load_cluster(cluster, FIRST_RELEASE, write_pool_with_high_epochs)
     journal_path = cluster.directory / "pair0-b" / "journal"
     foreign_journal = bytearray((foreign.directory / "pair0-b" / "journal").read_bytes())
     # The first region is that of the pool of pair0-a.

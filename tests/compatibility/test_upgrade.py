@@ -1,4 +1,4 @@
-"""The real programs of each earlier release beside this release's."""
+"""The real programs of the previous release beside this release's."""
 
 import dataclasses
 import random
@@ -11,8 +11,7 @@ from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, PAIR_NODES, SH
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import delete_journals
-from harness.releases import (AFTER_FIRST_RELEASE, FIRST_RELEASE, ONLY_FIRST_RELEASE,
-                              PREVIOUS_RELEASE, RELEASES, THIRD_RELEASE, make_release_view)
+from harness.releases import make_release_view
 
 MAX_PAUSE_SECONDS = 15
 ARCHIVE_CONTENTS = random.Random(1).randbytes(4 * 2**20)
@@ -63,44 +62,11 @@ def test_loaded_pair_upgrades_under_its_gateways(unstarted_cluster, released, st
             assert gateway.connect(name).pread(len(ARCHIVE_CONTENTS), 0) == ARCHIVE_CONTENTS
 
 
-@ONLY_FIRST_RELEASE
-def test_mixed_pair_never_mirrors_and_loses_nothing(unstarted_cluster, released, start_writer):
-    cluster = unstarted_cluster
-    writers = [start_writer(released, released.create_volume(f"{name}-data", controller=name))
-               for name in CONTROLLERS]
-    released.run("takeover", "pair0-b")
-    released.run_dev("kill", "pair0-b-watchdog", "pair0-b")
-    cluster.run_dev("start", "pair0-b", "pair0-b-watchdog")
-    cluster.wait_for_pools(mirror_state="in_sync", takeover_possible=True)
-    released.run_dev("kill", "pair0-a")
-    cluster.wait_for_pools(state="online", current_owner="pair0-b")
-    released.run_dev("start", "pair0-a")
-    for writer in writers:
-        writer.wait_for_progress(1000)
-    for pool in cluster.get_pools():
-        assert (pool["current_owner"], pool["mirror_state"]) == ("pair0-b", "stale")
-    assert "older release" in cluster.run("status").stdout
-
-    released.stop()
-    cluster.run_dev("up")
-    fail_over_and_verify(cluster, writers)
-
-
-@ONLY_FIRST_RELEASE
-def test_rolling_restart_refuses_a_released_pair(unstarted_cluster, released):
-    result = unstarted_cluster.run("rolling-restart", expected_status=1)
-    assert "restart all nodes of its pair together" in result.stderr
-    released.wait_for_pools(mirror_state="in_sync", epoch=1)
-
-
-# Release 0.1.0 does not know the keys of a new cluster file.
-@pytest.mark.parametrize("release, kind", [*((release, "registered") for release in RELEASES),
-                                           (PREVIOUS_RELEASE, "cluster-file"),
-                                           (THIRD_RELEASE, "cluster-file")])
-def test_released_hosts_use_a_new_cluster(cluster, release, release_directory, start_writer, kind):
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+def test_released_hosts_use_a_new_cluster(cluster, release_directory, start_writer, kind):
     volumes = [cluster.create_volume(name) for name in ("records", "log")]
     host = make_release_view(
-        register_host(cluster, "db1", *volumes) if kind == "registered" else cluster, release)
+        register_host(cluster, "db1", *volumes) if kind == "registered" else cluster)
     example = subprocess.run([release_directory / "append_records", host.config_path, "log"],
                              input="first\nsecond\n", capture_output=True, text=True,
                              timeout=COMMAND_TIMEOUT_SECONDS)
@@ -133,20 +99,7 @@ def test_release_refuses_an_upgraded_pool(unstarted_cluster, released, start_wri
     writer.verify_contents()
 
 
-def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, unstarted_released,
-                                                          release, start_writer):
-    # The cluster file of 0.1.0 lacks journal.sync, so the upgrade turns it on.
-    settings = {} if release == FIRST_RELEASE else {"journal.sync": True}
-    cluster = unstarted_cluster
-    released = unstarted_released.start(
-        settings={"giveback.automatic": False, "checkpoint.interval": "1h", **settings})
-    volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
-    released.run_dev("throttle", *SHELVES, "--rate", "4K")  # No checkpoint ends the dirty journals.
-    writers = [start_writer(released, volume) for volume in volumes]
-    for writer in writers:
-        writer.stop_load()
-    released.run_dev("kill", *PAIR_NODES)
-
+def upgrade_and_lose_journals(cluster):
     cluster.run_dev("start", *SHELVES, *CONTROLLERS)
     cluster.wait_for_pools(state="online", mirror_state="in_sync")
     assert all(pool["journal_used_bytes"] > 0 for pool in cluster.get_pools())
@@ -156,11 +109,23 @@ def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, uns
     cluster.run_dev("start", "pair0-b", *SHELVES[1:])
     cluster.continue_without("pair0-a")
     cluster.wait_for_pools(state="online")
+
+
+def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, unstarted_released,
+                                                          start_writer):
+    released = unstarted_released.start(
+        settings={"giveback.automatic": False, "checkpoint.interval": "1h", "journal.sync": True})
+    volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
+    released.run_dev("throttle", *SHELVES, "--rate", "4K")  # No checkpoint ends the dirty journals.
+    writers = [start_writer(released, volume) for volume in volumes]
+    for writer in writers:
+        writer.stop_load()
+    released.run_dev("kill", *PAIR_NODES)
+    upgrade_and_lose_journals(unstarted_cluster)
     for writer in writers:
         writer.verify_contents()
 
 
-@AFTER_FIRST_RELEASE
 @pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
 def test_claims_and_fences_still_exclude_writers(unstarted_cluster, released, is_crash):
     cluster = unstarted_cluster

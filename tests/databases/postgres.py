@@ -109,8 +109,9 @@ class Postgres(PgbenchDatabase):
                 file_system.simulate_host_crash()
 
     @contextlib.contextmanager
-    def run_pgbench(self) -> Iterator[subprocess.Popen[str]]:
-        command = [*self._prefix, f"{PROGRAM_DIRECTORY}/pgbench", "--client=8", "--time=86400"]
+    def run_pgbench(self, *options: str) -> Iterator[subprocess.Popen[str]]:
+        command = [*self._prefix, f"{PROGRAM_DIRECTORY}/pgbench", "--client=8", "--time=86400",
+                   *options]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as pgbench:
             try:
                 yield pgbench

@@ -18,6 +18,10 @@ def test_mounted_device_is_not_resumed_on_other_contents(cluster, guest):
         cluster.run("volume", "delete", "records", "--force")
         cluster.create_volume("records")
 
+    def recreate_volume_with_snapshot():
+        recreate_volume()
+        cluster.run("snapshot", "create", "records@empty")
+
     def restore_volume():
         cluster.run("snapshot", "restore", "records@empty", "--yes", "--force")
         cluster.run("volume", "unfence", "records", "administrator")
@@ -26,9 +30,8 @@ def test_mounted_device_is_not_resumed_on_other_contents(cluster, guest):
         cluster.run("volume", "release", "records")
         cluster.run("volume", "unfence", "records", "administrator")
 
-    cluster.run("snapshot", "create", "records@empty")
     guest.run("modprobe nbd")
-    for change_volume, expected_text in [(recreate_volume, "is now volume"),
+    for change_volume, expected_text in [(recreate_volume_with_snapshot, "is now volume"),
                                          (restore_volume, "restored from a snapshot"),
                                          (release_volume, "no longer a writer")]:
         gateway = attach_device(cluster, guest)

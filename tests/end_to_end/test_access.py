@@ -7,7 +7,7 @@ import nbd
 import pytest
 
 from harness.gateway import Gateway
-from harness.hosts import read_audit_records, register_host
+from harness.hosts import read_audit_records, register_host, register_sharing_host
 from harness.threads import freeze_process
 from harness.waiting import wait_until
 
@@ -114,7 +114,7 @@ def test_forced_attach_fences_a_frozen_host(cluster):
 
 def test_shared_volume_has_two_writers(cluster):
     cluster.run("volume", "create", "data", "--size", "1M", "--shared")
-    hosts = [register_host(cluster, name, "data") for name in ("db1", "db2")]
+    hosts = [register_sharing_host(cluster, name, "data") for name in ("db1", "db2")]
     with Gateway(hosts[0], ["data"]) as first, Gateway(hosts[1], ["data"]) as second:
         handles = [first.connect("data"), second.connect("data")]
         for handle in handles:

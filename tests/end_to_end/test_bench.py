@@ -11,6 +11,7 @@ import pytest
 from harness.bench_process import BenchProcess
 from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, Cluster
 from harness.gateway import Gateway
+from harness.waiting import wait_until
 
 SHORT_RUN = ("bench", "--duration", "300ms")
 
@@ -34,10 +35,29 @@ def test_signal_ends_the_load_with_a_report(cluster: Cluster) -> None:
     assert_no_scratch_volumes(cluster)
 
 
+def test_weights_and_sessions_divide_the_rate(cluster: Cluster) -> None:
+    volumes = [cluster.create_volume(name, size="8M") for name in ("busy", "quiet")]
+    cluster.wait_for_pools("pair0-a", session_count=1)
+    with BenchProcess(cluster, *volumes, duration="1h", rate=1000, hosts=2, weight=[99, 1],
+                      session_rate=400) as load:
+        cluster.wait_for_pools("pair0-a", session_count=1 + 3 + 1)
+        wait_until(lambda: load.get_elapsed_seconds() > 1, "the load has run for a second")
+        busy, quiet = load.stop()["volumes"]
+    assert busy["write_count"] > 3 * quiet["write_count"]
+    refusal = cluster.run(*SHORT_RUN, *volumes, "--rate=10", "--weight=1", expected_status=1)
+    assert "one value for each of the 2 volumes" in refusal.stderr
+    assert "--weight is 'nan'" in cluster.run(*SHORT_RUN, "--weight=nan", expected_status=2).stderr
+
+
+def connect_sharing_gateway(cluster: Cluster, start_gateway: Callable[..., Gateway], volume: str):
+    cluster.run("volume", "share", volume)
+    return start_gateway(volume, "--allow-duplicate-writes").connect(volume)
+
+
 def test_volume_with_other_data_needs_overwrite(
         cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
     volume = cluster.create_volume("records", size="8M")
-    handle = start_gateway(volume).connect(volume)
+    handle = connect_sharing_gateway(cluster, start_gateway, volume)
     offset = (8 << 20) - 512
     handle.pwrite(b"x" * 512, offset)
     refusal = cluster.run(*SHORT_RUN, volume, "--size", "1M", expected_status=1)
@@ -51,7 +71,7 @@ def test_mismatch_gives_exit_status_1(
         cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
     volume = cluster.create_volume("scratch", size="1M")
     with BenchProcess(cluster, volume, duration="1h", rate=10, read_fraction=1) as load:
-        start_gateway(volume).connect(volume).pwrite(bytes(512), 8192)
+        connect_sharing_gateway(cluster, start_gateway, volume).pwrite(bytes(512), 8192)
         assert "offset 8192 holds version 0" in load.stop(expected_status=1)["failures"][0]
 
 
@@ -59,7 +79,7 @@ def test_keep_data_changes_only_the_blocks_that_it_writes(
         cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
     volume = cluster.create_volume("aged", size="8M")
     cluster.run(*SHORT_RUN, volume, "--read-fraction=1")
-    handle = start_gateway(volume).connect(volume)
+    handle = connect_sharing_gateway(cluster, start_gateway, volume)
     old_data = handle.pread(8 << 20, 0)
     report = cluster.run_json(*SHORT_RUN, volume, "--keep-data", "--read-fraction=0.5",
                               "--rate=1000", "--block-size=8K")
@@ -73,7 +93,7 @@ def test_keep_data_changes_only_the_blocks_that_it_writes(
 def test_keep_data_verifies_foreign_data_and_needs_overwrite_to_write(
         cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
     volume = cluster.create_volume("records", size="1M")
-    handle = start_gateway(volume).connect(volume)
+    handle = connect_sharing_gateway(cluster, start_gateway, volume)
     data = random.randbytes(1 << 20)
     handle.pwrite(data, 0)
     assert "--overwrite" in cluster.run(*SHORT_RUN, volume, "--keep-data", expected_status=1).stderr
@@ -136,6 +156,27 @@ def test_deployed_script_reports_rate_latency_and_cpu(tmp_path: Path) -> None:
     assert "CPU of pair0-a (cores)" not in figures
     assert figures["changes of owner"] == figures["lost mirrors"] == 1
     assert not list(tmp_path.iterdir())
+
+
+def test_deployed_script_reports_the_target_load_threads_and_sent_bytes(tmp_path: Path) -> None:
+    result = run_deployed_script(tmp_path, "--target-rate=4000",
+                                 rows=("target", "target-capacity", "sent"))
+    assert result.returncode == 0, result.stderr
+    figures = {(row["scenario"], row["figure"]): row["values"][0]
+               for row in json.loads(result.stdout)["results"]}
+    assert figures["target", "requests/s"] > 0
+    assert any(figure.startswith("thread b/") for _, figure in figures)
+    assert figures["sent", "sent by controllers per host byte"] > 1
+
+
+def test_deployed_script_measures_a_scan_and_the_other_protocols(tmp_path: Path) -> None:
+    # The scan keeps 32 distinct blocks of 1 MiB in flight, in a fifth of the capacity.
+    result = run_deployed_script(tmp_path, "--capacity=256M",
+                                 rows=("scan", "target-nvme", "volume-nbd"))
+    assert result.returncode == 0, result.stderr
+    values = [row["values"][0] for row in json.loads(result.stdout)["results"]
+              if row["figure"] in ("scan (GB/s)", "requests/s")]
+    assert len(values) == 3 and min(values) > 0
 
 
 def test_deployed_script_fails_if_a_pool_is_not_full(tmp_path: Path) -> None:

@@ -53,6 +53,19 @@ def test_shared_machine_is_refused(tmp_path, machines, expected_problem):
     assert expected_problem in cluster.run("config", "validate", expected_status=1).stderr
 
 
+def test_machine_serves_several_pairs_and_one_vote_beside_a_data_shelf(tmp_path):
+    cluster = Cluster(tmp_path / "etc")
+    shelves = PAIR.split(",")[2:]
+    cluster.run("config", "generate", cluster.directory, "--pair", f"{PAIR},192.0.2.30", "--pair",
+                ",".join(["192.0.2.31", "192.0.2.32", *shelves]), *MANAGERS)
+    cluster.edit_config(f'"{shelves[0]}:(\\d+)"', '"192.0.2.30:7700"', count=1)
+    cluster.edit_config(r'^(name = "pair0-shelf0"\n(?:\w.*\n)*?)metrics_address.*\n', r"\1")
+    assert "pair0-shelf0 and pair0-shelf3 share" in cluster.run("config", "validate",
+                                                                expected_status=1).stderr
+    cluster.edit_config('^name = "pair0-shelf0"$', r"\g<0>\nhas_data_disks = false")
+    cluster.run("config", "validate")
+
+
 @pytest.mark.parametrize("machines, expected_status, expected_text", [
     ("192.0.2.6, 2001:db8::1,[2001:db8::2]", 0, ""),
     ("192.0.2.6:7600", 2, "without a port"),

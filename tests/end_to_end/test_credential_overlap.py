@@ -19,7 +19,7 @@ def copy_host_file(host, name):
 
 
 def can_read(host):
-    result = host.run("bench", "db", "--duration", "100ms", "--read-fraction", "1",
+    result = host.run("bench", "db", "--duration", "100ms", "--read-fraction", "1", "--keep-data",
                       expected_status=None)
     return result.returncode == 0
 

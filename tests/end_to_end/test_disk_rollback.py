@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness.cluster import CONTROLLERS, SHELVES
+from harness.cluster import CONTROLLERS, SHELF_LOG_SETTINGS, SHELVES
 from harness.disk_files import copy_file, fill_volume, has_contents
 from harness.journal_loss import delete_journals
 from harness.redundancy import wait_for_redundancy
@@ -16,9 +16,11 @@ POOL = "pair0-a-pool0"
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
-    cluster = unstarted_cluster.start(pool_size="32M", journal_size="8M",
-                                      settings={"journal.sync": True})
+def cluster(request, unstarted_cluster):
+    marker = request.node.get_closest_marker("cluster_settings")
+    cluster = unstarted_cluster.start(
+        pool_size="32M", journal_size="8M",
+        settings={"journal.sync": True, **(marker.args[0] if marker else {})})
     fill_volume(cluster, cluster.create_volume("db", size="16M"), CONTENTS[::-1])
     return cluster
 
@@ -96,6 +98,7 @@ def test_rollback_beyond_parity_waits_for_the_right_files(cluster):
     expect_full_redundancy(cluster)
 
 
+@pytest.mark.cluster_settings(SHELF_LOG_SETTINGS)
 def test_rolled_back_log_disks_are_detected(cluster):
     # Two of the three log disks are being written.
     paths = save_files(cluster, f"pair0-shelf[01]/{POOL}-log.disk")

@@ -3,8 +3,7 @@
 Most tests also run on files that release 0.1.0 wrote, at the first start after the upgrade.
 """
 
-import dataclasses
-import random
+import hashlib
 import re
 import shutil
 
@@ -14,45 +13,56 @@ from harness.cluster import CONTROLLERS, SHELVES, Cluster
 from harness.disk_files import (copy_file, exchange_files, exchange_tables, fill_volume,
                                 get_fingerprints, has_contents)
 from harness.redundancy import wait_for_redundancy
-from harness.releases import build_release
+from harness.releases import FIRST_RELEASE
+from harness.stored_clusters import load_cluster, make_pattern
 from harness.waiting import wait_until
 
-CONTENTS = random.Random(1).randbytes(8 * 2**20)
+CONTENTS = make_pattern("db", 8 * 2**20)
 POOL = "pair0-a-pool0"
 SIZES = {"pool_size": "32M", "journal_size": "8M"}
-only_current_release = pytest.mark.parametrize("creator", ["current"], indirect=True)
+CURRENT_RELEASE = "current"
+only_current_release = pytest.mark.parametrize("release", [CURRENT_RELEASE])
 
 
-@pytest.fixture(params=["current", "0.1.0"])
-def creator(request, unstarted_cluster):
-    """The test's cluster, as the release that creates it sees it."""
-    if request.param == "current":
-        return unstarted_cluster
-    return dataclasses.replace(unstarted_cluster, binary=build_release(request.param) / "pairstore")
+@pytest.fixture(params=[CURRENT_RELEASE, FIRST_RELEASE])
+def release(request):
+    """The release that creates the test's clusters."""
+    return request.param
+
+
+def write_installation(cluster, kind):
+    """Both kinds have the same names and secrets. The foreign one has higher epochs."""
+    cluster.directory.mkdir(parents=True, exist_ok=True)
+    for name in ("secret", "encryption-key"):
+        (cluster.directory / name).touch(mode=0o600)
+        (cluster.directory / name).write_text(hashlib.sha256(name.encode()).hexdigest())
+    cluster.start(**SIZES)
+    fill_volume(cluster, cluster.create_volume("db", size="8M"),
+                CONTENTS[::-1] if kind == "foreign" else CONTENTS)
+    for _ in range(3 if kind == "foreign" else 0):
+        cluster.run("takeover", "pair0-a")
+        cluster.run("giveback", "pair0-a")
+
+
+def create_installation(cluster, release, kind):
+    if release == CURRENT_RELEASE:
+        with cluster:
+            write_installation(cluster, kind)
+    else:
+        load_cluster(cluster, release, write_installation, kind)
+    return cluster
 
 
 @pytest.fixture
-def stopped(unstarted_cluster, creator):
+def stopped(unstarted_cluster, release):
     """A stopped cluster with CONTENTS in the volume db."""
-    creator.start(**SIZES)
-    fill_volume(creator, creator.create_volume("db", size="8M"), CONTENTS)
-    creator.stop()
-    return unstarted_cluster
+    return create_installation(unstarted_cluster, release, "own")
 
 
 @pytest.fixture
-def foreign_directory(creator, stopped, tmp_path):
-    """Another installation with the same names and secret, and with higher epochs."""
-    with Cluster(tmp_path / "foreign", creator.base_port, creator.binary) as foreign:
-        foreign.directory.mkdir()
-        for name in ("secret", "encryption-key"):
-            copy_file(stopped.directory / name, foreign.directory / name)
-        foreign.start(**SIZES)
-        fill_volume(foreign, foreign.create_volume("db", size="8M"), CONTENTS[::-1])
-        for _ in range(3):
-            foreign.run("takeover", "pair0-a")
-            foreign.run("giveback", "pair0-a")
-    return foreign.directory
+def foreign_directory(release, stopped, tmp_path):
+    foreign = Cluster(tmp_path / "foreign" / "cluster", stopped.base_port)
+    return create_installation(foreign, release, "foreign").directory
 
 
 def insert_files(cluster, source_directory, pattern):
@@ -209,12 +219,12 @@ def test_exchanged_journals_are_refused(stopped):
     expect_intact_pool(stopped)
 
 
-def test_foreign_journal_is_not_replayed(creator, stopped, foreign_directory):
+def test_foreign_journal_is_not_replayed(release, stopped, foreign_directory):
     def has_expected_state():
         [pool] = stopped.get_pools("pair0-b")
         # A journal of 0.1.0 has no identity. If its shelf versions for this pool happen to be the
         # higher ones, it looks like the current mirror beside three restored shelves.
-        if creator.binary != stopped.binary and pool["state"] == "offline":
+        if release == FIRST_RELEASE and pool["state"] == "offline":
             return pool["mirror_state"] == "in_sync" and re.search(
                 "only pair0-a can rule out.*rolled back.*another installation", pool["reason"])
         return pool["state"] == "online" and pool["current_owner"] == "pair0-b"

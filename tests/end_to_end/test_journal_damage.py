@@ -63,12 +63,16 @@ def write(cluster, start_gateway):
 
 
 def wait_for_checkpoint(cluster, owner):
-    def is_journal_empty():
+    """Wait until the store has the pool's first write, which then has left the journal.
+
+    The journal need not be empty: the gateway's records after a takeover can exceed WRITE_SIZE.
+    """
+    def is_write_stored():
         [pool] = cluster.get_pools(OWNER)
         return (pool["state"] == "online" and pool["current_owner"] == owner
-                and pool["journal_used_bytes"] < WRITE_SIZE)
+                and pool["used_bytes"] >= WRITE_SIZE)
 
-    wait_until(is_journal_empty, f"{owner} has checkpointed the write")
+    wait_until(is_write_stored, f"{owner} has checkpointed the write")
 
 
 @pytest.mark.parametrize("controller", CONTROLLERS)

@@ -2,12 +2,12 @@
 
 import contextlib
 import signal
-import time
 
 import nbd
 import pytest
 
-from end_to_end.test_writers import BLOCK_SIZE, make_host, read_block, write_block
+from end_to_end.test_writers import (BLOCK_SIZE, get_attach_error, make_host, make_sharing_host,
+                                     read_block, start_sharing_gateway, write_block)
 from harness.cluster import COMMAND_TIMEOUT_SECONDS
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
@@ -16,7 +16,6 @@ from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 LATE_BLOCK = b"L" * BLOCK_SIZE
-RETRY_DELAY_SECONDS = 0.6  # A lower bound: an earlier write does not count as a retry.
 
 
 def start_delayed_write(proxy, gateway):
@@ -37,16 +36,17 @@ def deliver_delayed_write(proxy):
 @pytest.mark.parametrize("kind", ["registered", "cluster-file"])
 @pytest.mark.parametrize("event", [
     "killed", "killed-beside-successor", "abandoned",
-    pytest.param("abandoned", id="abandoned-on-io-thread",
+    pytest.param("abandoned", id="abandoned-with-threads",
                  marks=pytest.mark.cluster_settings({"threads.mode": "always"}))])
 def test_gateway_does_not_overwrite_its_successor_on_another_socket(cluster, kind, event):
     cluster.create_volume("data")
-    host = cluster if kind == "cluster-file" else make_host(cluster, "h1", kind)
+    host = cluster if kind == "cluster-file" else make_sharing_host(cluster, "h1", kind)
     with contextlib.ExitStack() as stack:
         proxy = stack.enter_context(ControllerProxy(host))
-        first = stack.enter_context(Gateway(proxy.view, ["data"]))
+        first = stack.enter_context(Gateway(proxy.view, ["data"], "--allow-duplicate-writes"))
         if event != "killed":
-            successor = stack.enter_context(Gateway(host, ["data"]))
+            cluster.run("volume", "share", "data")
+            successor = stack.enter_context(start_sharing_gateway(host))
             write_block(successor, "a")
         handle = start_delayed_write(proxy, first)
         if event != "abandoned":
@@ -65,7 +65,8 @@ def test_gateway_does_not_overwrite_its_successor_on_another_socket(cluster, kin
 
 def test_killed_gateway_does_not_overwrite_another_host_on_a_shared_volume(cluster):
     cluster.run("volume", "create", "data", "--size", "1M", "--shared")
-    first_host, second_host = (make_host(cluster, name, "registered") for name in ("h1", "h2"))
+    first_host, second_host = (make_sharing_host(cluster, name, "registered")
+                               for name in ("h1", "h2"))
     with ControllerProxy(first_host) as proxy, Gateway(proxy.view, ["data"]) as first:
         handle = start_delayed_write(proxy, first)
         first.process.kill()
@@ -79,7 +80,8 @@ def test_killed_gateway_does_not_overwrite_another_host_on_a_shared_volume(clust
 
 def test_running_gateways_of_one_host_keep_writing_while_the_other_attaches(cluster):
     cluster.create_volume("data")
-    host = make_host(cluster, "h1", "registered")
+    cluster.run("volume", "share", "data")
+    host = make_sharing_host(cluster, "h1", "registered")
     with Gateway(host, ["data"]) as first, Gateway(host, ["data"]) as second:
         handle = first.connect("data")
         for character in "abc":
@@ -133,38 +135,20 @@ def test_killed_gateway_does_not_write_after_a_reader_has_started_on_its_socket(
             assert reader.connect("data").pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
 
 
-def wait_for_reply(handle, cookie):
-    while not handle.aio_command_completed(cookie):
-        handle.poll(-1)
-
-
 @pytest.mark.parametrize("fault", ["paused", "delayed"])
-def test_write_that_is_retried_on_a_second_gateway_does_not_land_late(cluster, fault):
+def test_write_cannot_be_retried_on_a_second_gateway_while_the_first_has_it(cluster, fault):
     cluster.create_volume("data")
-    with (ControllerProxy(cluster) as proxy, Gateway(proxy.view, ["data"]) as first,
-          Gateway(cluster, ["data"]) as second):
-        second_handle = second.connect("data")
-        second_handle.pwrite(b"a" * BLOCK_SIZE, 0)  # Its attach thus precedes the fault.
-        handle = first.connect("data")
-        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    with ControllerProxy(cluster) as proxy, Gateway(proxy.view, ["data"]) as first:
+        handle = start_delayed_write(proxy, first)
         if fault == "paused":
             freeze_process(first.process)
-        else:
-            proxy.hold_write(LATE_BLOCK[:512])
-        buffer = nbd.Buffer.from_bytearray(bytearray(LATE_BLOCK))
-        retried_cookie, other_cookie = (handle.aio_pwrite(buffer, offset)
-                                        for offset in (0, BLOCK_SIZE))
-        if fault == "delayed":
-            assert proxy.is_holding_write.wait(COMMAND_TIMEOUT_SECONDS)
-        time.sleep(RETRY_DELAY_SECONDS)
-        second_handle.pwrite(LATE_BLOCK, 0)
-        second_handle.pwrite(b"b" * BLOCK_SIZE, 0)
-        if fault == "paused":
-            first.process.send_signal(signal.SIGCONT)
-        else:
-            deliver_delayed_write(proxy)
-        # A paused gateway cannot tell whether the write preceded the retry.
-        with pytest.raises(nbd.Error) if fault == "paused" else contextlib.nullcontext():
-            wait_for_reply(handle, retried_cookie)
-        wait_for_reply(handle, other_cookie)
-        assert handle.pread(2 * BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE + LATE_BLOCK
+        assert str(first.socket_path) in get_attach_error(cluster)
+        with Gateway(cluster, ["data"], "--force") as second:
+            write_block(second, "b")
+        first.process.send_signal(signal.SIGCONT)
+        proxy.release_write()
+        while handle.aio_in_flight():
+            handle.poll(-1)
+        with pytest.raises(nbd.Error, match="EPERM"):
+            handle.aio_command_completed(handle.aio_peek_command_completed())
+    assert read_block(cluster) == b"b" * BLOCK_SIZE

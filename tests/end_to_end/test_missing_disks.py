@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness.cluster import CONTROLLERS, SHELVES
+from harness.cluster import CONTROLLERS, SHELF_LOG_SETTINGS, SHELVES
 from harness.disk_files import fill_volume, has_contents, write_contents
 from harness.journal_loss import lose_journals
 from harness.redundancy import wait_for_redundancy
@@ -16,9 +16,11 @@ THREE_DATA_DISKS = [f"{SHELVES[0]}/{POOL}-data*", f"{SHELVES[1]}/{POOL}-data0"]
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
-    cluster = unstarted_cluster.start(pool_size="32M", journal_size="16M",
-                                      settings={"journal.sync": True})
+def cluster(request, unstarted_cluster):
+    marker = request.node.get_closest_marker("cluster_settings")
+    cluster = unstarted_cluster.start(
+        pool_size="32M", journal_size="16M",
+        settings={"journal.sync": True, **(marker.args[0] if marker else {})})
     fill_volume(cluster, cluster.create_volume("db", size="8M"), CONTENTS[::-1])
     return cluster
 
@@ -86,6 +88,7 @@ def test_pool_is_offline_without_any_data_disk(cluster):
     assert has_contents(cluster, "db", CONTENTS[::-1])
 
 
+@pytest.mark.cluster_settings(SHELF_LOG_SETTINGS)
 @pytest.mark.parametrize("pattern", ["*-log", "*-mailbox", "*"])
 def test_originals_return_after_a_power_loss(cluster, start_gateway, pattern):
     cluster.run_dev("throttle", *SHELVES, "--rate", "1K")  # Keeps the write out of a checkpoint.

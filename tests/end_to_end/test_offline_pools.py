@@ -6,7 +6,8 @@ import time
 import nbd
 import pytest
 
-from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.cluster import (
+    CONTROLLERS, SHELF_LOG_SETTINGS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS)
 from harness.fixtures import TIMEOUT_VARIANTS
 from harness.journal_loss import delete_journals, lose_journals
 from harness.waiting import wait_until
@@ -14,6 +15,9 @@ from harness.writer import VerifyingWriter
 
 # Longer than every detection timeout, so a wrong takeover would have happened.
 OBSERVATION_SECONDS = 3
+SHELF_LOG_VARIANT = pytest.param(
+    True, marks=pytest.mark.cluster_settings({"journal.sync": "true", **SHELF_LOG_SETTINGS}),
+    id="default_timeouts_and_shelf_log")
 
 
 def cut_link(cluster):
@@ -112,8 +116,11 @@ def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
 
 
 @pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])
-@pytest.mark.parametrize("has_default_timeouts", TIMEOUT_VARIANTS)
+@pytest.mark.parametrize("has_default_timeouts", [*TIMEOUT_VARIANTS, SHELF_LOG_VARIANT])
 def test_both_controllers_down(cluster, workload, first, second, has_default_timeouts):
+    has_shelf_log = 'log = "shelves"' in cluster.config_path.read_text()
+    if has_default_timeouts and not has_shelf_log:
+        cluster.wait_for_pools(log_location="controllers")
     cluster.run_dev("kill", *WATCHDOGS)  # Otherwise a takeover could fit between the two signals.
     cluster.run_dev("kill", *CONTROLLERS)
     status = cluster.run_json("status", "--timeout", "30s")
@@ -126,7 +133,7 @@ def test_both_controllers_down(cluster, workload, first, second, has_default_tim
         assert pool["epoch"] > 0
 
     cluster.run_dev("start", first)
-    if "sync = false" in cluster.config_path.read_text():
+    if not has_shelf_log:
         cluster.continue_without(second)
     workload.wait_for_progress()
     cluster.run_dev("start", second)

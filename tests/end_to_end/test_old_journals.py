@@ -15,19 +15,19 @@ def test_journals_from_before_the_last_checkpoint_keep_the_pool_offline(cluster,
     for journal in journals:
         shutil.copy(journal, f"{journal}.old")
     handle.pwrite(b"b" * 2 * BLOCK_SIZE, 0)
-
-    def get_pool():
-        return cluster.get_pools("pair0-a")[0]
-
-    wait_until(lambda: get_pool()["used_bytes"] == 2 * BLOCK_SIZE)
-    wait_until(lambda: get_pool()["journal_used_bytes"] == 0)
+    # Each pool needs a checkpoint after the copy, and no commit after that checkpoint.
+    cluster.create_volume("other", controller="pair0-b")
+    cluster.run_dev("kill", "manager")
+    cluster.wait_for_pool(used_bytes=2 * BLOCK_SIZE)
+    cluster.wait_for_pools(journal_used_bytes=0)
     stop_controllers(cluster, "pair0")
     for journal in journals:
         shutil.move(journal, f"{journal}.intact")
         shutil.move(f"{journal}.old", journal)
     cluster.run_dev("start", *CONTROLLERS)
-    wait_until(lambda: get_pool()["reason"].count("before the checkpoint") == 2)
-    assert get_pool()["state"] == "offline"
+    wait_until(lambda: all(pool["reason"].count("before the checkpoint") == 2
+                           for pool in cluster.get_pools()))
+    assert {pool["state"] for pool in cluster.get_pools()} == {"offline"}
 
     stop_controllers(cluster, "pair0")
     shutil.move(f"{journals[1]}.intact", journals[1])

@@ -86,11 +86,10 @@ def test_forced_attach_fences_the_other_gateway_of_its_machine(cluster, host):
         stop_under_client(gateway, client, signal.SIGKILL)
         with Gateway(host, ["data"], "--force") as forced:
             write_block(forced, "b")
-            assert "volume unfence data" in get_attach_error(host, gateway.socket_path)
+            assert "volume unfence data" in get_attach_error(host, gateway.socket_path, "--reset")
             [fence_name] = cluster.run_json("volume", "show", "data")["fences"]
             cluster.run("volume", "unfence", "data", fence_name)
-            with Gateway(host, ["data"], socket_path=gateway.socket_path):
-                assert not client.finish_write()
+        assert "claimed by another writer" in get_attach_error(host, gateway.socket_path)
     assert read_block(cluster) == b"b" * BLOCK_SIZE
 
 

@@ -1,6 +1,5 @@
 """A full pool keeps parity while a shelf is down, and a pool of 0.1.0 does once it has grown."""
 
-import dataclasses
 import random
 import re
 
@@ -10,7 +9,8 @@ from harness.cluster import SHELVES
 from harness.disk_files import has_contents
 from harness.gateway import Gateway
 from harness.redundancy import wait_for_redundancy
-from harness.releases import build_release
+from harness.releases import FIRST_RELEASE
+from harness.stored_clusters import load_cluster, make_pattern
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -19,22 +19,22 @@ CAPACITY_MIB = 96
 CHUNK_SIZE = 64 * 1024
 
 
-def create_pools(cluster, disks_per_shelf):
+def create_pools(cluster, disks_per_shelf, capacity_mib=CAPACITY_MIB):
     """Start a cluster whose pools are created with that number of disks."""
-    cluster.start(pool_size=f"{CAPACITY_MIB}M", journal_size="8M").stop()
+    cluster.start(pool_size=f"{capacity_mib}M", journal_size="8M").stop()
     config = re.sub("data_disk_size = .*", "", cluster.config_path.read_text())
     cluster.config_path.write_text(
         config.replace("per_shelf = 2", f"per_shelf = {disks_per_shelf}"))
     for path in [*cluster.directory.glob("*/*.disk"), *cluster.directory.glob("*/journal")]:
         path.unlink()
     cluster.run_dev("up")
-    cluster.create_volume("db", size=f"{CAPACITY_MIB}M")
+    cluster.create_volume("db", size=f"{capacity_mib}M")
 
 
-def overwrite_randomly(cluster, seed):
+def overwrite_randomly(cluster, seed, capacity_mib=CAPACITY_MIB):
     """Overwrite the whole volume, and return its contents and the most bytes without parity."""
     generator = random.Random(seed)
-    contents = generator.randbytes(CAPACITY_MIB * 2**20)
+    contents = make_pattern(seed, capacity_mib * 2**20)
     offsets = list(range(0, len(contents), CHUNK_SIZE))
     generator.shuffle(offsets)
     unprotected_bytes = 0
@@ -63,13 +63,16 @@ def test_new_full_pool_keeps_parity(unstarted_cluster, disks_per_shelf):
     expect_parity_with_a_shelf_down(unstarted_cluster)
 
 
+def fill_pool(released, disks_per_shelf, capacity_mib):
+    create_pools(released, disks_per_shelf, capacity_mib)
+    overwrite_randomly(released, 1, capacity_mib)
+
+
 @pytest.mark.parametrize("disks_per_shelf", [1, 2])
 def test_released_pool_grows_online(unstarted_cluster, start_gateway, disks_per_shelf):
     cluster = unstarted_cluster
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-    create_pools(released, disks_per_shelf)
-    contents, _ = overwrite_randomly(released, seed=1)
-    released.stop()
+    load_cluster(cluster, FIRST_RELEASE, fill_pool, disks_per_shelf, CAPACITY_MIB)
+    contents = make_pattern(1, CAPACITY_MIB * 2**20)
     paths = sorted(cluster.directory.glob(f"*/{POOL}-data*.disk"))
     sizes = [path.stat().st_size for path in paths]
     cluster.run_dev("up")

@@ -12,7 +12,7 @@ from harness.cluster import CONTROLLERS, SHELVES
 from harness.disk_files import fill_volume, has_contents
 from harness.gateway import Gateway
 from harness.nvme_initiator import SECTOR_SIZE, SUCCESS, NvmeInitiator, NvmePath, get_namespace_id
-from harness.releases import FIRST_RELEASE, make_release_view
+from harness.releases import make_release_view
 from harness.waiting import wait_until
 
 CONTENTS = b"records!" * 2**17
@@ -105,10 +105,8 @@ def test_released_gateway_cannot_write_a_recreated_pool(unstarted_cluster, creat
     cluster = unstarted_cluster.start(**SIZES)
     cluster.create_volume("old", size="1M")
     released_file = cluster.directory / "released.toml"
-    new_keys = r"(?m)^((uuid|sync|preallocate) = .*|\[(shelf|journal)\])\n"
-    released_file.write_text(re.sub(new_keys, "", cluster.config_path.read_text()))
-    released = dataclasses.replace(make_release_view(cluster, FIRST_RELEASE),
-                                   host_file=released_file)
+    released_file.write_text(re.sub(r"(?m)^uuid = .*\n", "", cluster.config_path.read_text()))
+    released = dataclasses.replace(make_release_view(cluster), host_file=released_file)
     with Gateway(released, ["old"]) as gateway:
         handle = gateway.connect("old")
         handle.pwrite(b"O" * 4096, 0)

@@ -1,7 +1,5 @@
 """Shelves whose file systems are smaller than their disks."""
 
-import dataclasses
-import json
 import random
 
 import nbd
@@ -12,10 +10,12 @@ from harness.disk_files import fill_volume, has_contents
 from harness.gateway import Gateway
 from harness.namespace import Namespace
 from harness.redundancy import wait_for_redundancy
-from harness.releases import build_release
+from harness.releases import FIRST_RELEASE
+from harness.stored_clusters import load_cluster, make_pattern
 from harness.waiting import wait_until
 
 CONTENTS = random.Random(1).randbytes(8 * 2**20)
+STORED_CONTENTS = make_pattern("db", 8 * 2**20)
 POOL = "pair0-a-pool0"
 # Each data disk fits into its file system, but the four of a shelf together do not.
 SIZES = {"pool_size": "256M", "journal_size": "8M"}
@@ -39,11 +39,15 @@ def cluster(unstarted_cluster, namespace):
         yield cluster
 
 
-def test_released_shelves_with_overcommitted_disks_keep_working(cluster, namespace):
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
+def write_sparse_pool(released):
+    """Return the size of a data disk."""
     released.start(**SIZES)
-    fill_volume(released, released.create_volume("db", size="8M"), CONTENTS[::-1])
-    released.stop()
+    fill_volume(released, released.create_volume("db", size="8M"), STORED_CONTENTS)
+    return released.list_disks()[0]["size_bytes"]
+
+
+def test_released_shelves_with_overcommitted_disks_keep_working(cluster, namespace):
+    load_cluster(cluster, FIRST_RELEASE, write_sparse_pool)
     paths = [str(cluster.directory / SHELVES[0] / f"{POOL}-{disk}.disk")
              for disk in ("mailbox", "log", "data0", "data1")]
     namespace.run("rm", *paths, input_text="")
@@ -57,11 +61,7 @@ def test_released_shelves_with_overcommitted_disks_keep_working(cluster, namespa
 
 
 def test_shelf_that_is_sized_for_the_first_release_can_be_replaced(cluster, namespace):
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-    released.start(**SIZES)
-    fill_volume(released, released.create_volume("db", size="8M"), CONTENTS)
-    disk_size = json.loads(released.run("disk", "list", "--json").stdout)["disks"][0]["size_bytes"]
-    released.stop()
+    disk_size = load_cluster(cluster, FIRST_RELEASE, write_sparse_pool)
     # An empty file system with room for the four data disks, the journal's size and 10% more.
     namespace.run("mount", "-t", "tmpfs", "-o", f"size={(4 * disk_size + 8 * 2**20) * 11 // 10}",
                   "tmpfs", str(cluster.directory / SHELVES[0]), input_text="")
@@ -73,7 +73,7 @@ def test_shelf_that_is_sized_for_the_first_release_can_be_replaced(cluster, name
     cluster.run("disk", "replace", disk)
     wait_for_redundancy(cluster)
     cluster.run_dev("kill", SHELVES[1])
-    assert has_contents(cluster, "db", CONTENTS)
+    assert has_contents(cluster, "db", STORED_CONTENTS)
 
 
 def test_new_shelves_that_cannot_hold_their_disks_are_refused(cluster):

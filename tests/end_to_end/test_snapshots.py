@@ -175,5 +175,5 @@ def test_space_returns_when_the_last_reference_is_gone(unstarted_cluster, start_
     handle.trim(size, 0)
     wait_for_used_mebibytes(cluster, 28, 32)
     assert "Over 80% used" not in cluster.run("status").stdout
-    cluster.run("volume", "delete", "copy")
+    cluster.run("volume", "delete", "copy", "--purge")
     wait_for_used_mebibytes(cluster, 0, 4)

@@ -91,7 +91,8 @@ def test_no_secret_reaches_a_log_an_output_or_a_command_line(cluster):
                cluster.run("host", "list"), cluster.run("token", "list")]
     for old, new in [('name = "db1"', 'name = "db2"'), ('\nsecret = "', "\nsecret = ")]:
         host.config_path.write_text(host_text.replace(old, new))
-        results.append(host.run("attach", "data", "--socket", host.config_path, expected_status=1))
+        results.append(host.run("attach", "data", "--socket", "/tmp/unused.sock",
+                                expected_status=1))
     cluster.stop()
     texts += [result.stdout + result.stderr for result in results]
     texts += [path.read_text() for path in cluster.directory.glob("*/*.log")]

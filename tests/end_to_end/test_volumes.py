@@ -68,7 +68,7 @@ def test_full_pool_refuses_writes_and_recovers_after_a_delete(unstarted_cluster,
     for index, chunk in enumerate(chunks):
         assert handle.pread(MEBIBYTE, index * MEBIBYTE) == chunk
 
-    cluster.run("volume", "delete", "large", "--force")
+    cluster.run("volume", "delete", "large", "--force", "--purge")
     wait_until(lambda: cluster.get_pools("pair0-a")[0]["used_bytes"] < MEBIBYTE)
     writer = VerifyingWriter(gateway.connect("small"))
     writer.write_batch()

@@ -16,7 +16,7 @@ from harness.bench_process import BenchProcess
 from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, CONTROLLERS
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
-from harness.hosts import read_audit_records, register_host
+from harness.hosts import read_audit_records, register_host, register_sharing_host
 from harness.journal_loss import lose_journals
 from harness.machines import make_machine
 from harness.waiting import wait_until
@@ -66,6 +66,17 @@ def make_host(cluster, name, kind):
     return register_host(cluster, name, "data")
 
 
+def start_sharing_gateway(view):
+    """A registered host needs a mapping from make_sharing_host()."""
+    return Gateway(view, ["data"], *[] if view.host_file else ["--allow-duplicate-writes"])
+
+
+def make_sharing_host(cluster, name, kind):
+    if kind == "cluster-file":
+        return make_machine(cluster, name)
+    return register_sharing_host(cluster, name, "data")
+
+
 def write_block(gateway, character):
     handle = gateway.connect("data")
     handle.pwrite(character.encode() * BLOCK_SIZE, 0)
@@ -77,8 +88,10 @@ def read_block(cluster):
         return gateway.connect("data").pread(BLOCK_SIZE, 0)
 
 
-def get_attach_error(host, socket_path):
-    return host.run("attach", "data", "--socket", socket_path, expected_status=1).stderr
+def get_attach_error(host, socket_path=None, *arguments):
+    with tempfile.TemporaryDirectory() as directory:
+        return host.run("attach", "data", "--socket", socket_path or f"{directory}/nbd.sock",
+                        *arguments, expected_status=1).stderr
 
 
 def stop_under_client(gateway, client, stop_signal):
@@ -145,13 +158,13 @@ def test_fence_holds_until_an_operator_lifts_it(cluster, cleanup, kind):
     gateway = cleanup.enter_context(Gateway(first, ["data"]))
     client = cleanup.enter_context(ReconnectingClient(gateway, "data"))
     stop_under_client(gateway, client, signal.SIGKILL)
-    assert "h1" in get_attach_error(second, gateway.socket_path)
+    assert "h1" in get_attach_error(second)
     with Gateway(second, ["data"], "--force") as forced:
         write_block(forced, "b")
     cluster.run_dev("kill", "pair0-a")
     cluster.run("volume", "move", "data", "--to", "pair0-b-pool0")
 
-    assert "volume unfence data" in get_attach_error(first, gateway.socket_path)
+    assert "volume unfence data" in get_attach_error(first, gateway.socket_path, "--reset")
     volume = cluster.run_json("volume", "show", "data")
     [fenced_name] = volume["fences"]
     assert "h1" in fenced_name and volume["writers"] == []
@@ -162,38 +175,10 @@ def test_fence_holds_until_an_operator_lifts_it(cluster, cleanup, kind):
     wait_until(lambda: any(f"lift the fence of {fenced_name}" in record["action"]
                            for record in read_audit_records(cluster, "pair0-b")))
 
-    restarted = cleanup.enter_context(Gateway(first, ["data"], socket_path=gateway.socket_path))
-    assert not client.finish_write()
+    assert "claimed by another writer" in get_attach_error(first, gateway.socket_path)
     assert read_block(cluster) == b"b" * BLOCK_SIZE
-    write_block(restarted, "c")
-
-
-@pytest.mark.parametrize("change", ["none", "recreation", "restore", "data-loss", "other-writer"])
-def test_reconnecting_client_writes_only_an_unchanged_volume(cluster, cleanup, change):
-    cluster.create_volume("data")
-    cluster.run("snapshot", "create", "data@empty")
-    gateway = cleanup.enter_context(Gateway(cluster, ["data"]))
-    client = cleanup.enter_context(ReconnectingClient(gateway, "data"))
-    stop_under_client(gateway, client, signal.SIGTERM)
-    if change == "recreation":
-        cluster.run("volume", "delete", "data")
-        cluster.create_volume("data")
-    elif change == "restore":
-        cluster.run("snapshot", "restore", "data@empty", "--yes")
-    elif change == "data-loss":
-        cluster.wait_for_pools("pair0-a", state="online", journal_used_bytes=0)
-        accept_data_loss(cluster)
-    elif change == "other-writer":
-        with Gateway(make_machine(cluster, "h2"), ["data"]) as other:
-            write_block(other, "b")
-    expected_block = b"x" * BLOCK_SIZE if change == "none" else read_block(cluster)
-
-    for _ in range(2):
-        with Gateway(cluster, ["data"], socket_path=gateway.socket_path):
-            assert client.finish_write() == (change == "none")
-        assert read_block(cluster) == expected_block
-        client.start_write("x")
-    with Gateway(cluster, ["data"], socket_path=gateway.socket_path) as restarted:
+    client.process.kill()
+    with Gateway(first, ["data"], "--reset", socket_path=gateway.socket_path) as restarted:
         write_block(restarted, "c")
 
 
@@ -202,8 +187,8 @@ def test_reconnecting_client_writes_only_an_unchanged_volume(cluster, cleanup, c
 def test_restore_and_delete_count_every_writer(cluster, cleanup, kind, writer_count):
     cluster.run("volume", "create", "data", "--size", "1M", *["--shared"][:writer_count - 1])
     cluster.run("snapshot", "create", "data@empty")
-    hosts = [make_host(cluster, f"h{index}", kind) for index in range(writer_count)]
-    gateways = [cleanup.enter_context(Gateway(host, ["data"])) for host in hosts]
+    hosts = [make_sharing_host(cluster, f"h{index}", kind) for index in range(writer_count)]
+    gateways = [cleanup.enter_context(start_sharing_gateway(host)) for host in hosts]
     handles = [gateway.connect("data") for gateway in gateways]
     restore = ["snapshot", "restore", "data@empty", "--yes"]
     for command in (restore, ["volume", "delete", "data"]):
@@ -227,8 +212,7 @@ def test_cluster_file_admits_one_machine_at_a_time(cluster, tmp_path):
         assert str(first.socket_path) in get_attach_error(machine, tmp_path / "second.sock")
         assert str(first.socket_path) in machine.run("bench", "data", expected_status=1).stderr
         write_block(first, "a")
-        with Gateway(cluster, ["data"]) as second:
-            write_block(second, "b")
+        assert str(first.socket_path) in get_attach_error(cluster)
         write_block(first, "a")
         first.process.kill()
         first.process.wait()
@@ -267,43 +251,27 @@ def test_killed_library_process_does_not_overwrite_its_successor(cluster, cleanu
     assert read_block(cluster).startswith(b"successor")
 
 
-@pytest.mark.parametrize("is_connected", [False, True], ids=["disconnected", "connected"])
-def test_process_reads_a_restored_volume_only_if_it_had_disconnected(cluster, is_connected):
-    cluster.create_volume("data")
-    cluster.run("snapshot", "create", "data@empty")
-    with tempfile.TemporaryDirectory() as directory:
-        socket_path = Path(directory) / "nbd.sock"
-        with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
-            handle = gateway.connect("data")
-            handle.pwrite(b"a" * BLOCK_SIZE, 0)
-            if not is_connected:
-                handle.shutdown()
-        cluster.run("snapshot", "restore", "data@empty", "--yes")
-        with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
-            refusal = pytest.raises(nbd.Error, match="EIO")
-            with refusal if is_connected else contextlib.nullcontext():
-                assert gateway.connect("data").pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
-
-
 def test_gateway_replaces_all_killed_gateways_of_its_machine(cluster, cleanup):
-    cluster.create_volume("data")
-    gateways = [cleanup.enter_context(Gateway(cluster, ["data"])) for _ in range(3)]
+    cluster.run("volume", "create", "data", "--size", "1M", "--shared")
+    gateways = [cleanup.enter_context(start_sharing_gateway(cluster)) for _ in range(3)]
     for gateway in gateways:
         write_block(gateway, "a")
     for gateway in gateways:
         gateway.process.kill()
         gateway.process.wait()
-    with Gateway(cluster, ["data"]) as successor:
+    with start_sharing_gateway(cluster) as successor:
         write_block(successor, "b")
     cluster.run("volume", "delete", "data")
 
 
 def test_volume_moves_after_many_killed_gateways(cluster):
     cluster.create_volume("data")
-    with Gateway(cluster, ["data"]) as permanent, tempfile.TemporaryDirectory() as directory:
+    cluster.run("volume", "share", "data")
+    with start_sharing_gateway(cluster) as permanent, tempfile.TemporaryDirectory() as directory:
         for index in range(150):
             socket_path = Path(f"{directory}/{index}".ljust(100, "x"))
-            with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
+            with Gateway(cluster, ["data"], "--allow-duplicate-writes",
+                         socket_path=socket_path) as gateway:
                 gateway.process.kill()
         cluster.run("volume", "move", "data", "--to", "pair0-b-pool0")
         write_block(permanent, "a")

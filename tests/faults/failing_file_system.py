@@ -18,7 +18,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from fusepy import FUSE, Operations  # type: ignore[import]
+from fusepy import FUSE, Operations
 
 
 class FailingFileSystem(Operations):  # type: ignore[misc]

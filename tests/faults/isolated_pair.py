@@ -1,14 +1,17 @@
 """One pair with each node in its own network namespace."""
 
+import contextlib
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Iterator
 
 import pytest
 
-from faults.network import Network, Subnet
-from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
+from harness.cluster import CONTROLLERS, PAIR_NODES, SHELVES, WATCHDOGS, Cluster, JsonObject
+from harness.network import Network, Subnet
 from harness.redundancy import wait_for_redundancy
+from harness.reproducer import make_directory
 from harness.waiting import wait_until
 
 # Faults are applied to OWNER, and get_pool() returns its home pool.
@@ -20,6 +23,13 @@ SHELF_METRICS_ADDRESS = "127.0.0.1:9000"  # In each shelf's own namespace.
 # Values of a test parameter that says whether the pair has journal.sync.
 SYNC_VARIANTS = [pytest.param(True, id="sync"),
                  pytest.param(False, id="no-sync", marks=pytest.mark.without_journal_sync)]
+# Where the pair logs while it is in sync. A test starts only once it does. The default settings
+# select the local logs.
+SHELF_LOG = pytest.mark.parametrize("log_location", ["shelves"])
+LOCAL_LOGS = pytest.mark.parametrize("log_location", ["controllers"])
+EITHER_LOG = pytest.mark.parametrize("log_location", ["shelves", "controllers"])
+# A busy test machine can make a local log slow, and the shelves then log for a doubling period.
+LOCAL_LOG_TIMEOUT_SECONDS = 240
 FIXED_PEER_TIMEOUT = pytest.mark.settings(
     "giveback.automatic = false", 'detection.peer_timeout = "1s"')
 # Around detection.peer_timeout, when the owner records that the mirror is stale.
@@ -124,3 +134,23 @@ class IsolatedPair:
         for controller in CONTROLLERS:
             self.cluster.run("giveback", controller)
         self.wait_for_owner(OWNER)
+
+
+@contextlib.contextmanager
+def start_isolated_pair(*settings: str, mtu: int = 1500,
+                        owner_pool_count: int = 1) -> Iterator[IsolatedPair]:
+    """Yield a redundant pair in a temporary directory. settings are lines of its cluster file."""
+    with make_directory() as directory, contextlib.closing(Network(MACHINES)) as network:
+        network.set_mtu(mtu)
+        (directory / "cluster").mkdir()
+        pair = IsolatedPair(Cluster(directory / "cluster"), network, list(settings))
+        with pair.cluster.config_path.open("a") as file:
+            for index in range(1, owner_pool_count):
+                file.write(f'\n[[pairs.pools]]\nname = "{OWNER}-pool{index}"\n'
+                           f'home_owner = "{OWNER}"\ncapacity = "512M"')
+        try:
+            pair.create_pools()
+            pair.restore_redundancy()
+            yield pair
+        finally:
+            pair.cluster.run_dev("kill", *PAIR_NODES, expected_status=None)

@@ -4,8 +4,8 @@ import contextlib
 from typing import Iterator, Sequence
 
 from faults.isolated_pair import HOST, MACHINES, OPERATOR, OWNER, OWNER_WATCHDOG, IsolatedPair
-from faults.network import Network
 from harness.cluster import CONTROLLERS, WATCHDOGS, Cluster
+from harness.network import Network
 from harness.waiting import wait_until
 
 NVME_PORT, ISCSI_PORT = 4420, 3260

@@ -5,7 +5,7 @@ from typing import Callable
 
 import pytest
 
-from faults.isolated_pair import OPERATOR, OWNER, PARTNER, IsolatedPair
+from faults.isolated_pair import OPERATOR, OWNER, PARTNER, EITHER_LOG, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
 
@@ -66,6 +66,7 @@ def test_pools_stay_offline_without_an_intact_journal(
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_disk_log_replaces_both_journals(
         pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
     pair.kill_both_controllers()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.isolated_pair import HOST, OWNER, IsolatedPair
+from faults.isolated_pair import HOST, OWNER, SHELF_LOG, IsolatedPair
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
 from harness.gateway import Gateway
 from harness.waiting import wait_until
@@ -21,9 +21,9 @@ VOLUME_OFFSET_POSITION, HEADER_SIZE = 40, 64  # In a journal record.
 BLOCK_SIZE, SECTOR_SIZE = 4096, 512
 
 # No checkpoint covers the writes, and the mailbox's committed position rarely does.
-pytestmark = pytest.mark.settings(
+pytestmark = [SHELF_LOG, pytest.mark.settings(
     "giveback.automatic = false", 'checkpoint.interval = "600s"',
-    'detection.heartbeat_interval = "500ms"')
+    'detection.heartbeat_interval = "500ms"')]
 
 
 def find_write_payload(log_path: Path, write_index: int) -> int:

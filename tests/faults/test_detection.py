@@ -4,11 +4,11 @@ import time
 
 import pytest
 
-from faults.isolated_pair import (
-    HOST, OTHER_HOST, OWNER, OWNER_WATCHDOG, PARTNER, SYNC_VARIANTS, IsolatedPair)
-from faults.network import Subnet
+from faults.isolated_pair import (HOST, OTHER_HOST, OWNER, OWNER_WATCHDOG, PARTNER, SYNC_VARIANTS,
+                                  IsolatedPair)
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
+from harness.network import Subnet
 from harness.waiting import wait_until
 
 

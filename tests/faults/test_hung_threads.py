@@ -10,11 +10,10 @@ from harness.threads import stop_thread
 # The long peer timeout leaves the watchdog's alert as the only cause of a takeover.
 @pytest.mark.settings("giveback.automatic = false", 'detection.peer_timeout = "10m"')
 @pytest.mark.forced_threads
-# A pool starts its store worker and then its readers, all with the name "worker".
-@pytest.mark.parametrize("thread_name, index", [("io", 0), ("worker", 1)], ids=["io", "reader"])
+@pytest.mark.parametrize("thread_name", ["frontend", "acceptor", "encoder", "log", "mirror"])
 def test_hung_thread_causes_a_takeover(
-        pair: IsolatedPair, load: RecordedLoad, thread_name: str, index: int) -> None:
-    with stop_thread(pair.cluster.get_process_id(OWNER), thread_name, index):
+        pair: IsolatedPair, load: RecordedLoad, thread_name: str) -> None:
+    with stop_thread(pair.cluster.get_process_id(OWNER), thread_name):
         pair.wait_for_owner(PARTNER)
         load.wait_for_writes()
     pair.return_pools_home()

@@ -7,10 +7,10 @@ import time
 import pytest
 
 from faults.isolated_pair import HOST, OTHER_HOST, OWNER, PARTNER, SYNC_VARIANTS, IsolatedPair
-from faults.network import Subnet
 from faults.recorded_load import UNTIL_STOPPED, RecordedLoad
 from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS, SHELVES
+from harness.network import Subnet
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.settings('giveback.stable_period = "1s"')
@@ -71,20 +71,24 @@ def start_heavy_load(pair: IsolatedPair, load: RecordedLoad) -> None:
 
 
 @pytest.mark.parametrize("direction", ["sent", "received"])
+@pytest.mark.parametrize("reason", [
+    pytest.param("its ", marks=pytest.mark.without_speed_comparison, id="paths"),
+    pytest.param("", id="paths-or-speed")])
 def test_pool_leaves_a_lossy_owner_under_heavy_load(
-        pair: IsolatedPair, load: RecordedLoad, direction: str) -> None:
+        pair: IsolatedPair, load: RecordedLoad, direction: str, reason: str) -> None:
     start_heavy_load(pair, load)
     ends = ([OWNER], ALL_PEERS) if direction == "sent" else (ALL_PEERS, [OWNER])
     start_time = time.monotonic()
     for subnet in Subnet:
         pair.network.drop_packets(*ends, subnet, LOSS)
     # The lossy owner's replies would delay `status`.
-    wait_until(lambda: f"(from {OWNER}: its " in pair.cluster.read_logs()[PARTNER],
+    wait_until(lambda: f"(from {OWNER}: {reason}" in pair.cluster.read_logs()[PARTNER],
                "the partner takes the pool")
     assert time.monotonic() - start_time < 10
     verify_return(pair, load)
 
 
+@pytest.mark.without_speed_comparison
 def test_policer_under_heavy_load_moves_no_pool(pair: IsolatedPair, load: RecordedLoad) -> None:
     """It drops a tenth of the bulk transfers' segments without any queue, but passes small ones."""
     start_heavy_load(pair, load)
@@ -119,6 +123,7 @@ def test_equal_impairment_moves_no_pool(
                    for log in pair.cluster.read_logs().values() for line in log.splitlines())
 
 
+@pytest.mark.without_speed_comparison
 def test_saturation_by_another_pool_causes_no_reaction(
         pair: IsolatedPair, load: RecordedLoad) -> None:
     """The mirror of OWNER's pool fills the queue that PARTNER's lightly loaded pool shares."""

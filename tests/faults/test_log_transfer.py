@@ -8,7 +8,8 @@ from typing import Iterator, Sequence
 
 import pytest
 
-from faults.isolated_pair import HOST, OWNER, PARTNER, SHELF_METRICS_ADDRESS, IsolatedPair
+from faults.isolated_pair import (
+    EITHER_LOG, HOST, OWNER, PARTNER, SHELF_LOG, SHELF_METRICS_ADDRESS, IsolatedPair)
 from faults.recorded_load import UNTIL_STOPPED, RecordedLoad
 from faults.test_power_loss import BOOT_ID_OFFSET
 from harness.bench_process import BenchProcess
@@ -69,6 +70,7 @@ def expect_small_transfer(
     load.verify()
 
 
+@SHELF_LOG
 def test_spare_shelf_receives_only_new_records(pair: IsolatedPair, load: RecordedLoad) -> None:
     *remaining_shelves, busiest_shelf = sorted(
         SHELVES, key=lambda shelf: count_disk_bytes(pair, [shelf], "written"))
@@ -76,6 +78,7 @@ def test_spare_shelf_receives_only_new_records(pair: IsolatedPair, load: Recorde
         pair.kill_nodes(busiest_shelf)
 
 
+@EITHER_LOG
 def test_stale_mirror_reads_only_missing_records(pair: IsolatedPair, load: RecordedLoad) -> None:
     pair.cut_link()
     pair.cluster.wait_for_pools(OWNER, mirror_state="stale")
@@ -85,6 +88,7 @@ def test_stale_mirror_reads_only_missing_records(pair: IsolatedPair, load: Recor
         pair.wait_for_owner(PARTNER)
 
 
+@SHELF_LOG
 def test_power_cut_reads_only_lost_journal_pages(pair: IsolatedPair, load: RecordedLoad) -> None:
     with expect_small_transfer(pair, load):
         pair.kill_both_controllers()

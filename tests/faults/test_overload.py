@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from faults.isolated_pair import HOST, OWNER, PARTNER, IsolatedPair
-from faults.network import HALF_OF_HOST_PORTS
+from faults.isolated_pair import EITHER_LOG, HOST, OWNER, PARTNER, IsolatedPair
 from faults.recorded_load import LongPauseError, RecordedLoad
+from harness.network import HALF_OF_HOST_PORTS
 from harness.waiting import wait_until
 
 PEAK_LOAD = {"rate": 60_000, "size": "128M", "threads": 2}  # 30,000 writes/s per controller.
@@ -31,11 +31,14 @@ def test_lagging_checkpoint_slows_hosts_through_a_takeover(
 
 
 @pytest.mark.xfail(raises=LongPauseError, reason="full journals on slow disks, in some runs")
+@EITHER_LOG
 def test_takeover_with_full_journal_keeps_the_budget(
-        pair: IsolatedPair, load: RecordedLoad) -> None:
+        pair: IsolatedPair, load: RecordedLoad, log_location: str) -> None:
     load.add_background_load(**PEAK_LOAD)
     pair.throttle_shelves("512K")
-    wait_until(lambda: get_journal_fraction(pair) > 0.9, "the journal is 90% full")
+    # With local logs, backpressure holds the journal between 70 and 89%.
+    min_fraction = 0.9 if log_location == "shelves" else 0.85
+    wait_until(lambda: get_journal_fraction(pair) > min_fraction, "the journal is nearly full")
     pair.kill_nodes(OWNER)
     pair.wait_for_owner(PARTNER)
     load.wait_for_writes(count=10)

@@ -7,10 +7,10 @@ from typing import Optional
 
 import pytest
 
-from faults.isolated_pair import HOST, OWNER, PARTNER, IsolatedPair
-from faults.network import HALF_OF_HOST_PORTS
+from faults.isolated_pair import HOST, LOCAL_LOGS, OWNER, PARTNER, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
+from harness.network import HALF_OF_HOST_PORTS
 from harness.waiting import wait_until
 
 
@@ -29,7 +29,10 @@ def test_networks_fail_one_after_another(
     load.verify(is_service_promised=False)
 
 
-@pytest.mark.parametrize("is_link_cut", [False, True], ids=["link-up", "link-cut"])
+@pytest.mark.parametrize("is_link_cut, log_location", [
+    pytest.param(False, "controllers", id="link-up"),
+    pytest.param(False, "shelves", id="link-up-shelves"),
+    pytest.param(True, "shelves", id="link-cut")])
 def test_both_controllers_start_at_once(
         pair: IsolatedPair, load: RecordedLoad, is_link_cut: bool) -> None:
     for _ in range(3):
@@ -40,6 +43,18 @@ def test_both_controllers_start_at_once(
         pair.start_nodes(*CONTROLLERS)
         load.wait_for_writes()
         pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+@LOCAL_LOGS
+def test_restarted_controllers_wait_for_the_link_to_compare_their_logs(
+        pair: IsolatedPair, load: RecordedLoad) -> None:
+    pair.kill_both_controllers()
+    pair.cut_link()
+    pair.start_nodes(*CONTROLLERS)
+    wait_until(lambda: "check the pair link" in pair.get_pool()["reason"], "the pool waits")
+    load.assert_no_replies(OWNER)
+    pair.restore_redundancy()
     load.verify(is_service_promised=False)
 
 

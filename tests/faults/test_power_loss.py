@@ -10,7 +10,7 @@ from typing import Callable, Optional, Sequence
 
 import pytest
 
-from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
+from faults.isolated_pair import EITHER_LOG, OWNER, PARTNER, SHELF_LOG, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, JsonObject
 from harness.waiting import wait_until
@@ -50,6 +50,7 @@ def cut_power(request: pytest.FixtureRequest, pair: IsolatedPair) -> CutPower:
 
 
 @pytest.mark.parametrize("first", CONTROLLERS)
+@EITHER_LOG
 def test_one_controller_recovers_from_repeated_site_outages(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, first: str) -> None:
     cut_power([*CONTROLLERS, *SHELVES])
@@ -62,14 +63,17 @@ def test_one_controller_recovers_from_repeated_site_outages(
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_both_controllers_and_one_shelf_lose_power(
-        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, log_location: str) -> None:
     cut_power([*CONTROLLERS, SHELVES[0]])
     pair.start_nodes(*CONTROLLERS, *WATCHDOGS)
-    pair.cluster.continue_without(OWNER)
+    if log_location == "shelves":  # The local logs need no log disk.
+        pair.cluster.continue_without(OWNER)
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_stale_mirror_needs_no_command(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     pair.cut_link()
@@ -80,6 +84,7 @@ def test_stale_mirror_needs_no_command(
     load.verify()
 
 
+@EITHER_LOG
 def test_handovers_without_a_checkpoint_keep_the_log(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     pair.throttle_shelves("4K")
@@ -93,6 +98,7 @@ def test_handovers_without_a_checkpoint_keep_the_log(
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_power_loss_during_resync(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     pair.kill_nodes(OWNER)
@@ -104,6 +110,7 @@ def test_power_loss_during_resync(
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_idle_pools_return(pair: IsolatedPair, cut_power: CutPower) -> None:
     pair.cluster.create_volume("idle")
     pair.cluster.wait_for_pools(journal_used_bytes=0)
@@ -120,6 +127,7 @@ def get_log_disk_path(pair: IsolatedPair, shelf: str) -> Path:
 
 @pytest.mark.parametrize("shelf", SHELVES)
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "earlier-epoch"])
+@SHELF_LOG
 def test_one_log_disk_is_lost_with_the_power(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, shelf: str,
         is_replaced: bool) -> None:
@@ -150,6 +158,7 @@ def test_one_log_disk_is_lost_with_the_power(
 
 
 @pytest.mark.parametrize("shelf", SHELVES)
+@EITHER_LOG
 def test_shelf_that_was_down_before_the_outage_returns_first(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, shelf: str) -> None:
     pair.kill_nodes(shelf)
@@ -172,6 +181,7 @@ def restart_without_sync(pair: IsolatedPair, controller: str) -> None:
     pair.cluster.config_path.write_text(text)
 
 
+@EITHER_LOG
 def test_owner_with_sync_protects_writes_of_a_former_owner_without_it(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     restart_without_sync(pair, OWNER)

@@ -10,13 +10,13 @@ import time
 
 import pytest
 
-from faults.isolated_pair import HOST, IsolatedPair
-from faults.network import Subnet
+from faults.isolated_pair import EITHER_LOG, HOST, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.network import Subnet
 
 SEED_BOUNDS = [int(bound) for bound in os.environ.get("PAIRSTORE_FAULT_SEEDS", "1-4").split("-")]
-# Every fourth seed has I/O threads and reader threads on any core count.
+# Every fourth seed has front-end threads on any core count.
 SEEDS = [pytest.param(seed, marks=[] if seed % 4 else [pytest.mark.forced_threads])
          for seed in range(SEED_BOUNDS[0], SEED_BOUNDS[-1] + 1)]
 ROUND_COUNT = 4
@@ -50,6 +50,7 @@ def inject_random_fault(pair: IsolatedPair, generator: random.Random) -> None:
 
 @pytest.mark.settings('giveback.stable_period = "1s"', 'takeover.on_stale_mirror = "recover"')
 @pytest.mark.parametrize("seed", SEEDS)
+@EITHER_LOG
 def test_random_faults(pair: IsolatedPair, load: RecordedLoad, seed: int) -> None:
     generator = random.Random(seed)
     for _ in range(ROUND_COUNT):

@@ -8,7 +8,7 @@ from typing import Iterator
 import pytest
 
 from faults.failing_disks import FailingDisks, mount_failing_disks
-from faults.isolated_pair import OWNER, IsolatedPair
+from faults.isolated_pair import EITHER_LOG, OWNER, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
 from harness.waiting import wait_until
@@ -52,6 +52,7 @@ def restore_saved_disks(pair: IsolatedPair) -> None:
     directory.with_suffix(".old").rename(directory)
 
 
+@EITHER_LOG
 def test_takeover_with_a_frozen_shelf(pair: IsolatedPair, load: RecordedLoad) -> None:
     pair.pause_nodes(SHELF)
     pair.kill_nodes(OWNER)
@@ -61,6 +62,7 @@ def test_takeover_with_a_frozen_shelf(pair: IsolatedPair, load: RecordedLoad) ->
     verify_without_other_shelf(pair, load)
 
 
+@EITHER_LOG
 def test_takeover_with_stalled_disks_in_a_live_shelf(
         pair: IsolatedPair, failing_disks: FailingDisks, load: RecordedLoad) -> None:
     failing_disks.server.send_signal(signal.SIGSTOP)
@@ -100,6 +102,7 @@ def test_shelf_returns_with_old_disks(pair: IsolatedPair, load: RecordedLoad) ->
     pytest.param("1", id="checkpoints-stalled"),
     pytest.param("1G", id="checkpoints-running"),
 ])
+@EITHER_LOG
 def test_empty_shelf_forms_no_majority_with_an_outdated_one(
         pair: IsolatedPair, load: RecordedLoad, checkpoint_rate: str) -> None:
     pair.throttle_shelves(checkpoint_rate)
@@ -118,6 +121,7 @@ def test_empty_shelf_forms_no_majority_with_an_outdated_one(
     load.verify(is_service_promised=False)
 
 
+@EITHER_LOG
 def test_writes_during_repair_reach_the_returning_shelf(
         pair: IsolatedPair, load: RecordedLoad) -> None:
     # Blocks of 68 KiB straddle every power-of-two boundary, wherever the repair has got to.
@@ -132,6 +136,7 @@ def test_writes_during_repair_reach_the_returning_shelf(
 
 
 @pytest.mark.parametrize("disk_role", ["data", "mailbox", "log"])
+@EITHER_LOG
 def test_failed_sync_loses_no_data(
         pair: IsolatedPair, failing_disks: FailingDisks, load: RecordedLoad,
         disk_role: str) -> None:

@@ -7,7 +7,7 @@ from typing import Iterator
 import pytest
 
 from faults.failing_disks import mount_failing_disks
-from faults.isolated_pair import OWNER, IsolatedPair
+from faults.isolated_pair import EITHER_LOG, OWNER, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
 from harness.waiting import wait_until
@@ -80,6 +80,7 @@ def test_data_that_bypassed_a_shelf_survives_the_loss_of_another(
 
 
 @pytest.mark.parametrize("part, queue_depth", [("devices", 8), ("links", 2)])
+@EITHER_LOG
 def test_abrupt_cap_of_all_shelves_fails_no_shelf(
         pair: IsolatedPair, part: str, queue_depth: int) -> None:
     with contextlib.ExitStack() as stack:

@@ -5,8 +5,8 @@ import time
 import pytest
 
 from faults.isolated_pair import HOST, MIRROR_LOSS_DELAYS_SECONDS, OWNER, PARTNER, IsolatedPair
-from faults.network import Subnet
 from faults.recorded_load import RecordedLoad
+from harness.network import Subnet
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.without_journal_sync

@@ -4,9 +4,10 @@ import time
 
 import pytest
 
-from faults.isolated_pair import MIRROR_LOSS_DELAYS_SECONDS, OWNER, PARTNER, IsolatedPair
-from faults.network import Subnet
+from faults.isolated_pair import (
+    EITHER_LOG, MIRROR_LOSS_DELAYS_SECONDS, OWNER, PARTNER, IsolatedPair)
 from faults.recorded_load import RecordedLoad
+from harness.network import Subnet
 
 
 def verify_takeover(pair: IsolatedPair, load: RecordedLoad) -> None:
@@ -18,6 +19,7 @@ def verify_takeover(pair: IsolatedPair, load: RecordedLoad) -> None:
 
 
 @pytest.mark.parametrize("delay_seconds", MIRROR_LOSS_DELAYS_SECONDS)
+@EITHER_LOG
 def test_crash_while_losing_the_mirror(
         pair: IsolatedPair, load: RecordedLoad, delay_seconds: float) -> None:
     pair.cut_link()
@@ -25,6 +27,7 @@ def test_crash_while_losing_the_mirror(
     verify_takeover(pair, load)
 
 
+@EITHER_LOG
 def test_half_resynchronized_mirror(pair: IsolatedPair, load: RecordedLoad) -> None:
     # Heartbeats and handshakes pass, and journal records do not.
     pair.network.drop_packets([OWNER], [PARTNER], Subnet.LINK, condition="meta length > 1000")
@@ -33,6 +36,7 @@ def test_half_resynchronized_mirror(pair: IsolatedPair, load: RecordedLoad) -> N
     verify_takeover(pair, load)
 
 
+@EITHER_LOG
 def test_partner_without_journal_or_checkpoint(pair: IsolatedPair, load: RecordedLoad) -> None:
     pair.throttle_shelves("4K")
     load.wait_for_writes(count=1000)

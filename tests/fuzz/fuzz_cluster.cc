@@ -40,7 +40,7 @@ void FuzzCluster::start_shelf(size_t shelf_index) {
 }
 
 void FuzzCluster::start_pair() {
-  for (size_t index = 0; index < kShelfCount; ++index) start_shelf(index);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) start_shelf(index);
   const PoolNode& node = start_controller(owner_, 0);
   start_controller(world_.add_process("partner"), 1);
   PAIRSTORE_CHECK(

@@ -10,9 +10,10 @@ from harness.waiting import wait_until
 
 
 def format_flags(options: Mapping[str, object]) -> list[str]:
-    """block_size="8K" becomes --block-size=8K, and skewed=True becomes --skewed."""
+    """block_size="8K" becomes --block-size=8K, skewed=True --skewed, and a list several flags."""
     return ["--" + name.replace("_", "-") + ("" if value is True else f"={value}")
-            for name, value in options.items()]
+            for name, values in options.items()
+            for value in (values if isinstance(values, list) else [values])]
 
 
 class BenchProcess:

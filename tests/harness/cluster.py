@@ -1,6 +1,9 @@
+import contextlib
 import dataclasses
 import json
 import os
+import re
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any, Mapping, Optional, Sequence
@@ -9,20 +12,30 @@ from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("PAIRSTORE_BUILD_DIR", REPOSITORY_ROOT / "build")).resolve()
+BINARY = Path(os.environ.get("PAIRSTORE_BINARY", BUILD_DIRECTORY / "pairstore")).resolve()
+# For downloads and earlier releases, which all checkouts share. Also in scripts/common.sh.
+CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "pairstore"
 COMMAND_TIMEOUT_SECONDS = 300
 
 CONTROLLERS = ("pair0-a", "pair0-b")
 SHELVES = ("pair0-shelf0", "pair0-shelf1", "pair0-shelf2")
 WATCHDOGS = ("pair0-a-watchdog", "pair0-b-watchdog")
 PAIR_NODES = (*WATCHDOGS, *CONTROLLERS, *SHELVES)
+POOL = "pair0-a-pool0"
 # On an overloaded machine a controller can stall for long enough to lose its pools or its mirror.
 # Longer timeouts keep such a second fault out of a test of crashes.
 STALL_TOLERANT_SETTINGS = {"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"}
+# For tests of the disk log, which a new pool otherwise uses only without a mirror.
+SHELF_LOG_SETTINGS = {"journal.log": "shelves"}
 # For every cluster of the test run, unless its test chooses a mode.
 THREAD_MODE = os.environ.get("PAIRSTORE_THREAD_MODE")
 
 CommandResult = subprocess.CompletedProcess[str]
 JsonObject = dict[str, Any]
+
+
+def get_output(result: CommandResult) -> str:
+    return (result.stdout + result.stderr).strip()
 
 
 @dataclasses.dataclass
@@ -31,16 +44,20 @@ class Cluster:
 
     directory: Path
     base_port: Optional[int] = None
-    binary: Path = BUILD_DIRECTORY / "pairstore"
+    binary: Path = BINARY
     command_prefix: Sequence[str] = ()
     host_file: Optional[Path] = None
+    # Closed after the nodes have stopped.
+    resources: contextlib.ExitStack = dataclasses.field(
+        default_factory=contextlib.ExitStack, compare=False, repr=False)
 
     def __enter__(self) -> "Cluster":
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        if (self.directory / "run").exists():
-            self.stop()
+        with self.resources:
+            if (self.directory / "run").exists():
+                self.stop()
 
     @property
     def config_path(self) -> Path:
@@ -86,16 +103,21 @@ class Cluster:
         journal_size: str = "32M",
         settings: Optional[Mapping[str, object]] = None,
     ) -> "Cluster":
-        """Run `dev up` with sizes that suit a test, and by default without journal.sync."""
+        """Run `dev up` with sizes that suit a test, and by default without journal.sync.
+
+        A setting of None keeps the program's default.
+        """
         options = ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
-        # Release 0.1.0 lacks the setting.
-        if not self.config_path.exists() and "0.1.0" not in self.run("--version").stdout:
-            options = ["--set", "journal.sync=false", *options]
         if self.base_port is not None:
             options += ["--base-port", self.base_port]
         default_settings: JsonObject = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}
+        # Release 0.1.0 lacks the setting.
+        if not self.config_path.exists() and "0.1.0" not in self.run("--version").stdout:
+            if not any(str(argument).startswith("journal.sync=") for argument in arguments):
+                default_settings["journal.sync"] = "false"
         for key, value in {**default_settings, **(settings or {})}.items():
-            options += ["--set", f"{key}={value}"]
+            if value is not None:
+                options += ["--set", f"{key}={value}"]
         self.run_dev("up", *options)
         return self
 
@@ -108,8 +130,9 @@ class Cluster:
                                for pool in self.get_pools()), "a pool waits for an absent node")
         assert "rolled back" not in self.run("takeover", controller, "--from-disk-log").stdout
 
-    def create_volume(self, name: str, size: str = "64M", controller: str = "pair0-a") -> str:
-        self.run("volume", "create", name, "--size", size, "--controller", controller)
+    def create_volume(self, name: str, size: object = "64M", controller: str = "pair0-a",
+                      options: Sequence[object] = ()) -> str:
+        self.run("volume", "create", name, "--size", size, "--controller", controller, *options)
         return name
 
     def get_status(self) -> JsonObject:
@@ -124,6 +147,24 @@ class Cluster:
     def get_pools(self, home_owner: Optional[str] = None) -> list[JsonObject]:
         pools = self.get_status()["pools"]
         return [pool for pool in pools if home_owner in (None, pool["home_owner"])]
+
+    def get_pool(self, name: str = POOL) -> JsonObject:
+        return next(pool for pool in self.get_pools() if pool["name"] == name)
+
+    def wait_for_pool(self, timeout: float = DEFAULT_TIMEOUT_SECONDS, **expected: object) -> None:
+        """Wait until POOL has the expected status fields."""
+        wait_until(lambda: expected.items() <= self.get_pool().items(),
+                   f"{POOL} has {expected}", timeout)
+
+    def wait_for_checkpoint(self, name: str = POOL) -> None:
+        """Wait until the journal is empty, except for the padding that journal.sync leaves."""
+        wait_until(lambda: int(self.get_pool(name)["journal_used_bytes"]) <= 4096,
+                   f"the journal of {name} is checkpointed")
+
+    def list_disks(self) -> list[JsonObject]:
+        """Return an empty list while a pool does not answer."""
+        result = self.run("disk", "list", "--json", expected_status=None)
+        return list(json.loads(result.stdout)["disks"]) if result.returncode == 0 else []
 
     def wait_for_pools(
         self,
@@ -143,7 +184,30 @@ class Cluster:
     def get_process_id(self, node: str) -> int:
         return int((self.directory / "run" / f"{node}.pid").read_text())
 
+    def is_running(self, node: str) -> bool:
+        try:
+            return Path(f"/proc/{self.get_process_id(node)}/cmdline").read_bytes() != b""
+        except (OSError, ValueError):
+            return False
+
+    def stop_node(self, node: str) -> None:
+        """Send SIGTERM, as `systemctl stop` does, and wait for the exit."""
+        os.kill(self.get_process_id(node), signal.SIGTERM)
+        wait_until(lambda: not self.is_running(node), f"{node} exits", interval=0.01)
+
+    def edit_config(self, pattern: str, replacement: str, count: int = 0) -> None:
+        """Replace matches of the multi-line regular expression pattern in the cluster file."""
+        text, match_count = re.subn(pattern, replacement, self.config_path.read_text(), count=count,
+                                    flags=re.MULTILINE)
+        assert match_count > 0, f"{self.config_path} has no match of {pattern}"
+        temporary_path = self.config_path.with_suffix(".new")
+        temporary_path.write_text(text)
+        temporary_path.replace(self.config_path)
+
+    def read_log(self, node: str) -> str:
+        return (self.directory / "log" / f"{node}.log").read_text(errors="replace")
+
     def read_logs(self) -> dict[str, str]:
         """Return the log of each node, by node name."""
         paths = sorted(self.directory.glob("log/*.log"))
-        return {path.stem: path.read_text(errors="replace") for path in paths}
+        return {path.stem: self.read_log(path.stem) for path in paths}

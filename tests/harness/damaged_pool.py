@@ -24,22 +24,24 @@ SETTINGS = {
 
 
 class DamagedPool:
-    """The pool of pair0-a, with CONTENTS in one volume, whose rows can be damaged and restored."""
+    """The pool of pair0-a, with contents in one volume, whose rows can be damaged and restored."""
 
-    def __init__(self, cluster: Cluster, handle: nbd.NBD) -> None:
+    def __init__(self, cluster: Cluster, handle: nbd.NBD, contents: bytes = CONTENTS,
+                 is_written: bool = False) -> None:
         self.cluster = cluster
         self.name = self.get_status()["name"]
         self.handle = handle
-        self.expected = bytearray(len(CONTENTS))
+        self.expected = bytearray(contents)
         self.saved_cells: dict[tuple[Path, int], tuple[bytes, bytes]] = {}
         self.paths = [
             cluster.directory / shelf / f"{self.name}-data{slot}.disk"
             for shelf in SHELVES
             for slot in range(2)
         ]
-        for offset in range(0, len(CONTENTS), MIB):
-            self.write(offset, bytes(memoryview(CONTENTS)[offset:][:MIB]))
-        self.wait_for_checkpoint()
+        if not is_written:
+            for offset in range(0, len(contents), MIB):
+                self.write(offset, bytes(memoryview(contents)[offset:][:MIB]))
+            self.wait_for_checkpoint()
 
     def get_status(self) -> JsonObject:
         return self.cluster.get_pools("pair0-a")[0]
@@ -66,7 +68,7 @@ class DamagedPool:
     def list_unreadable_blocks(self) -> list[int]:
         return [
             offset
-            for start in range(0, len(CONTENTS), MIB)
+            for start in range(0, len(self.expected), MIB)
             if not self.is_readable(start, MIB)
             for offset in range(start, start + MIB, BLOCK_SIZE)
             if not self.is_readable(offset, BLOCK_SIZE)

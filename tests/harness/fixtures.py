@@ -26,6 +26,21 @@ TIMEOUT_VARIANTS = [
 ]
 
 
+@contextlib.contextmanager
+def manage_cluster(directory: Path, base_port: int) -> Iterator[Cluster]:
+    """On exit, delete everything but the logs, and fail if a node has crashed."""
+    with Cluster(directory, base_port) as cluster:
+        cluster.directory.mkdir()
+        yield cluster
+    for path in cluster.directory.iterdir():
+        if path.is_dir() and path.name != "log":
+            shutil.rmtree(path)
+    for node, log in cluster.read_logs().items():
+        if match := CRASH_PATTERN.search(log):
+            line_start = log.rfind("\n", 0, match.start()) + 1
+            pytest.fail(f"{node} crashed:\n{log[line_start:][:8000]}", pytrace=False)
+
+
 @pytest.fixture
 def base_port() -> Iterator[int]:
     with reserve_ports() as port:
@@ -37,17 +52,16 @@ def unstarted_cluster(
     request: pytest.FixtureRequest, tmp_path: Path, base_port: int
 ) -> Iterator[Cluster]:
     """A cluster with its own directory and ports, for tests that pass options to start()."""
-    with Cluster(tmp_path / "cluster", base_port) as cluster:
-        cluster.directory.mkdir()
+    with manage_cluster(tmp_path / "cluster", base_port) as cluster:
         request.node.stash[CLUSTER_KEY] = cluster
         yield cluster
-    for path in cluster.directory.iterdir():
-        if path.is_dir() and path.name != "log":
-            shutil.rmtree(path)
-    for node, log in cluster.read_logs().items():
-        if match := CRASH_PATTERN.search(log):
-            line_start = log.rfind("\n", 0, match.start()) + 1
-            pytest.fail(f"{node} crashed:\n{log[line_start:][:8000]}", pytrace=False)
+
+
+@pytest.fixture
+def second_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """Another unstarted cluster, for a second site."""
+    with reserve_ports() as port, manage_cluster(tmp_path / "second", port) as cluster:
+        yield cluster
 
 
 @pytest.fixture

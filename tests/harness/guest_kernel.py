@@ -1,4 +1,4 @@
-"""Debian's kernels, unpacked under the build directory, and an initramfs to boot them with."""
+"""Debian's kernels, unpacked in the cache directory, and an initramfs to boot them with."""
 
 import fcntl
 import lzma
@@ -8,12 +8,12 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.cluster import REPOSITORY_ROOT
+from harness.cluster import CACHE_DIRECTORY
 
 LINUX_6_1 = "linux-image-amd64"
 LINUX_6_12 = "linux-image-6.12-amd64"
 
-CACHE_DIRECTORY = REPOSITORY_ROOT / "build" / "kernels"
+KERNEL_DIRECTORY = CACHE_DIRECTORY / "kernels"
 BOOT_MODULES = ("virtio_pci", "virtio_net", "virtio_console", "9pnet_virtio", "9p")
 BUSYBOX = "/bin/busybox"
 
@@ -29,10 +29,10 @@ class GuestKernel:
         dependencies = read_output("apt-cache", "depends", metapackage)
         package = re.findall(r": (linux-image-\S+)", dependencies)[0]
         self._release = package.removeprefix("linux-image-")
-        self.directory = CACHE_DIRECTORY / self._release
+        self.directory = KERNEL_DIRECTORY / self._release
         self.image_path = self.directory / "vmlinuz"
-        CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-        with (CACHE_DIRECTORY / f"{self._release}.lock").open("w") as lock_file:
+        KERNEL_DIRECTORY.mkdir(parents=True, exist_ok=True)
+        with (KERNEL_DIRECTORY / f"{self._release}.lock").open("w") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             if not self.directory.exists():
                 self._download(package)
@@ -61,7 +61,7 @@ class GuestKernel:
         return [Path(path) for path in dict.fromkeys(re.findall(r"insmod (\S+)", output))]
 
     def _download(self, package: str) -> None:
-        with tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as name:
+        with tempfile.TemporaryDirectory(dir=KERNEL_DIRECTORY) as name:
             scratch = Path(name)
             subprocess.run(["apt-get", "-qq", "download", package], cwd=scratch, check=True)
             read_output("dpkg", "-x", next(scratch.glob("*.deb")), scratch / "package")

@@ -1,6 +1,7 @@
 """Debian packages for a Guest that must not be installed here, or cannot be."""
 
 import fcntl
+import hashlib
 import shlex
 import shutil
 import subprocess
@@ -8,9 +9,9 @@ import tempfile
 from pathlib import Path
 from typing import Callable, Sequence
 
-from harness.cluster import REPOSITORY_ROOT
+from harness.cluster import CACHE_DIRECTORY
 
-PACKAGE_DIRECTORY = REPOSITORY_ROOT / "build" / "guest-packages"
+PACKAGE_DIRECTORY = CACHE_DIRECTORY / "guest-packages"
 KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
 
 
@@ -19,7 +20,9 @@ def unpack_packages(name: str, packages: Sequence[str]) -> Path:
     def download(directory: Path) -> None:
         subprocess.run(["apt-get", "-qq", "download", *packages], cwd=directory, check=True)
 
-    return _unpack_once(name, download)
+    # The guest runs them with this machine's libraries, so their versions are part of the key.
+    versions = subprocess.check_output(["apt-get", "download", "--print-uris", *packages], cwd="/")
+    return _unpack_once(f"{name}-{_compute_digest(versions)}", download)
 
 
 def unpack_debian_13_packages(name: str, packages: Sequence[str]) -> Path:
@@ -38,7 +41,7 @@ def unpack_debian_13_packages(name: str, packages: Sequence[str]) -> Path:
         subprocess.run([*command, "-oDebug::NoLocking=1", "--download-only",
                         "--no-install-recommends", "install", *packages], check=True)
 
-    return _unpack_once(name, download)
+    return _unpack_once(f"{name}-{_compute_digest(repr(packages).encode())}", download)
 
 
 def make_debian_13_command(directory: Path, program: str) -> str:
@@ -46,6 +49,10 @@ def make_debian_13_command(directory: Path, program: str) -> str:
     libraries = directory / "usr/lib/x86_64-linux-gnu"
     return shlex.join([f"{libraries}/ld-linux-x86-64.so.2", "--library-path", str(libraries),
                        f"{directory}/usr/{program}"])
+
+
+def _compute_digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:12]
 
 
 def _unpack_once(name: str, download: Callable[[Path], None]) -> Path:

@@ -5,13 +5,26 @@ from typing import Any
 from harness.cluster import Cluster
 
 
+def get_host_view(cluster: Cluster, name: str) -> Cluster:
+    """Return a view whose commands use the host file that register_host() writes."""
+    return dataclasses.replace(cluster, host_file=cluster.directory.parent / f"{name}.toml")
+
+
 def register_host(cluster: Cluster, name: str, *volumes: str) -> Cluster:
     """Map volumes to a new host, and return a view whose commands use its host file."""
-    host_file = cluster.directory.parent / f"{name}.toml"
-    cluster.run("host", "create", name, "--output", host_file)
+    view = get_host_view(cluster, name)
+    cluster.run("host", "create", name, "--output", view.host_file)
     for volume in volumes:
         cluster.run("volume", "map", volume, name)
-    return dataclasses.replace(cluster, host_file=host_file)
+    return view
+
+
+def register_sharing_host(cluster: Cluster, name: str, *volumes: str) -> Cluster:
+    """Like register_host(), with --allow-duplicate-writes in each mapping."""
+    host = register_host(cluster, name)
+    for volume in volumes:
+        cluster.run("volume", "map", volume, name, "--allow-duplicate-writes")
+    return host
 
 
 def read_audit_records(cluster: Cluster, node: str) -> list[Any]:

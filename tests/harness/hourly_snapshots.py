@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import random
 import tomllib
-from typing import Iterable, Iterator
+from typing import Any, Iterable, Iterator
 
 from harness import native_protocol as protocol
 from harness.cluster import SHELVES, Cluster
@@ -72,12 +72,17 @@ def open_session(cluster: Cluster, closes_session: bool = True) -> Iterator[Pool
 
 
 class HourlySnapshots:
-    def __init__(self, cluster: Cluster, volume_count: int) -> None:
+    def __init__(self, cluster: Cluster, volume_count: int, state: Any = None) -> None:
+        """Create the volumes, or continue from the state that export_state() has returned."""
         self.cluster = cluster
         self.volumes = [f"volume{index:03}" for index in range(volume_count)]
         self.hour_count = 0
         self._random = random.Random(1)
         self._write_hours: dict[tuple[str, int], list[int]] = {}  # By volume and block index.
+        if state is not None:
+            self.hour_count, self._volume_ids, writes = state
+            self._write_hours = {(volume, index): hours for volume, index, hours in writes}
+            return
         with open_session(cluster) as session:
             for volume in self.volumes:
                 session.execute_command(encode_volume_creation(volume, VOLUME_SIZE))
@@ -85,6 +90,10 @@ class HourlySnapshots:
             for volume in self.volumes:
                 self._write_block(session, volume, 0)
         cluster.run("catalog", "rebuild")
+
+    def export_state(self) -> object:
+        writes = [(*key, hours) for key, hours in self._write_hours.items()]
+        return self.hour_count, self._volume_ids, writes
 
     @staticmethod
     def get_snapshot_name(hour: int) -> str:
@@ -125,7 +134,7 @@ class HourlySnapshots:
         hours = [past for past in self._write_hours.get((volume, block_index), []) if past <= hour]
         if not hours:
             return bytes(BLOCK_SIZE)
-        return random.Random(f"{volume} {block_index} {hours[-1]}").randbytes(BLOCK_SIZE)
+        return random.Random(f"{volume} {block_index} {hours[-1]}").randbytes(16) * 256
 
     def _write_block(self, session: PoolSession, volume: str, block_index: int) -> None:
         self._write_hours.setdefault((volume, block_index), []).append(self.hour_count)

@@ -245,11 +245,13 @@ class NvmeInitiator:
     """A registered host that uses the home pool of pair0-a. host_options go to `host create`."""
 
     def __init__(self, cluster: Cluster, name: str, *volumes: str,
-                 host_options: Sequence[str] = ("--allow-nqn-alone",)) -> None:
+                 host_options: Sequence[str] = ("--allow-nqn-alone",),
+                 is_registered: bool = False) -> None:
         self.nqn = f"nqn.2027-01.test:{name}"
         self.host_file = cluster.directory.parent / f"{name}.toml"
-        cluster.run("host", "create", name, "--nqn", self.nqn, *host_options,
-                    "--output", self.host_file)
+        if not is_registered:
+            cluster.run("host", "create", name, "--nqn", self.nqn, *host_options,
+                        "--output", self.host_file)
         self.secret = tomllib.loads(self.host_file.read_text())["host"]["nvme_secret"]
         for volume in volumes:
             cluster.run("volume", "map", volume, name)

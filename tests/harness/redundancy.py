@@ -14,3 +14,16 @@ def is_redundant(status: JsonObject) -> bool:
 def wait_for_redundancy(cluster: Cluster) -> None:
     """Wait until the cluster can survive any single failure."""
     wait_until(lambda: is_redundant(cluster.get_status()), "the cluster is fully redundant")
+
+
+def are_all_disks_online(cluster: Cluster) -> bool:
+    disks = cluster.list_disks()
+    return bool(disks) and all(disk["state"] == "online" for disk in disks)
+
+
+def is_repaired(cluster: Cluster) -> bool:
+    return is_redundant(cluster.get_status()) and are_all_disks_online(cluster)
+
+
+def wait_for_repair(cluster: Cluster) -> None:
+    wait_until(lambda: is_repaired(cluster), "the cluster is redundant and every disk is online")

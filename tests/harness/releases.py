@@ -1,31 +1,33 @@
-"""The programs of earlier releases."""
+"""The programs of earlier releases. CI builds only PREVIOUS_RELEASE; see stored_clusters.py."""
 
 import dataclasses
 import functools
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness.cluster import REPOSITORY_ROOT, Cluster
 
 FIRST_RELEASE = "0.1.0"
-PREVIOUS_RELEASE = "f8caeae"
+SECOND_RELEASE = "f8caeae"
 THIRD_RELEASE = "b565d36"
-RELEASES = (FIRST_RELEASE, PREVIOUS_RELEASE, THIRD_RELEASE)
-ONLY_FIRST_RELEASE = pytest.mark.parametrize("release", [FIRST_RELEASE])
-ONLY_PREVIOUS_RELEASE = pytest.mark.parametrize("release", [PREVIOUS_RELEASE])
-BELOW_THIRD_RELEASE = pytest.mark.parametrize("release", [FIRST_RELEASE, PREVIOUS_RELEASE])
-AFTER_FIRST_RELEASE = pytest.mark.parametrize("release", [PREVIOUS_RELEASE, THIRD_RELEASE])
+PREVIOUS_RELEASE = "6cec25df"
+STORED_RELEASES = (FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE)
+RELEASES = (*STORED_RELEASES, PREVIOUS_RELEASE)
 
 
 @functools.cache
-def build_release(version: str) -> Path:
+def build_release(version: str = PREVIOUS_RELEASE) -> Path:
     """Return the directory with that release's programs. The first call builds them."""
-    subprocess.run([REPOSITORY_ROOT / "scripts" / "build_release.sh", version], check=True)
-    return REPOSITORY_ROOT / "build" / "releases" / version / "build"
+    output = subprocess.check_output([REPOSITORY_ROOT / "scripts" / "build_release.sh", version],
+                                     text=True)
+    return Path(output.splitlines()[-1])
 
 
-def make_release_view(cluster: Cluster, version: str) -> Cluster:
+def get_release(view: Cluster) -> str:
+    """Return the release whose program view runs."""
+    return view.binary.parents[1].name
+
+
+def make_release_view(cluster: Cluster, version: str = PREVIOUS_RELEASE) -> Cluster:
     """Return a view of cluster that runs the program of that release."""
     return dataclasses.replace(cluster, binary=build_release(version) / "pairstore")

@@ -7,6 +7,17 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 60.0
 
 
+def poll_until(predicate: Callable[[], Optional[T]], timeout: float,
+               interval: float = 0.05) -> Optional[T]:
+    """Return the first truthy result of predicate, or None after timeout seconds."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        if time.monotonic() >= deadline:
+            return None
+        time.sleep(interval)
+    return result
+
+
 def wait_until(
     predicate: Callable[[], Optional[T]],
     description: str = "the condition holds",
@@ -14,9 +25,6 @@ def wait_until(
     interval: float = 0.05,
 ) -> T:
     """Return the first truthy result of predicate. Raise TimeoutError after timeout seconds."""
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()):
-        if time.monotonic() >= deadline:
-            raise TimeoutError(f"timeout after {timeout} s while waiting until {description}")
-        time.sleep(interval)
+    if (result := poll_until(predicate, timeout, interval)) is None:
+        raise TimeoutError(f"timeout after {timeout} s while waiting until {description}")
     return result

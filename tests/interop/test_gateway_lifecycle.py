@@ -17,12 +17,14 @@ NEW_SECTOR = b"n" * 512
 
 def test_sigterm_removes_the_socket(gateway: Gateway, cluster: Cluster) -> None:
     socket_path = gateway.socket_path.with_name("second.sock")
-    with Gateway(cluster, [VOLUME], socket_path=socket_path) as second_gateway:
-        handle = second_gateway.connect(VOLUME)
+    volume = cluster.create_volume("second")
+    with Gateway(cluster, [volume], socket_path=socket_path) as second_gateway:
+        handle = second_gateway.connect(volume)
         handle.pwrite(NEW_SECTOR, 0)
         assert second_gateway.stop() == 0
     assert not socket_path.exists()
-    assert gateway.connect(VOLUME).pread(512, 0) == NEW_SECTOR
+    with Gateway(cluster, [volume]) as successor:
+        assert successor.connect(volume).pread(512, 0) == NEW_SECTOR
 
 
 def test_bad_arguments_get_clear_errors(gateway: Gateway, cluster: Cluster) -> None:
@@ -79,7 +81,7 @@ def test_successor_fences_a_frozen_gateway(
         new_handle = successor.connect(VOLUME)
         new_handle.pwrite(NEW_SECTOR, 0)
         gateway.process.send_signal(signal.SIGCONT)
-        with pytest.raises(nbd.Error, match="EIO"):
+        with pytest.raises(nbd.Error, match="EPERM"):
             old_handle.pwrite(OLD_SECTOR, 0)
         assert new_handle.pread(512, 0) == NEW_SECTOR
 

@@ -1,4 +1,4 @@
-"""Requests that are still in a socket when its client closes it, with and without I/O threads."""
+"""Requests that are still in a socket when its client closes it, on one and on several threads."""
 
 import contextlib
 import signal
@@ -24,7 +24,7 @@ WRITE, DISCONNECT = 1, 2
 SO_SNDBUFFORCE = 32
 
 
-@pytest.fixture(params=["auto", "always"])
+@pytest.fixture(params=["never", "always"])
 def gateway(request: pytest.FixtureRequest, unstarted_cluster: Cluster,
             start_gateway: Callable[..., Gateway]) -> Gateway:
     cluster = unstarted_cluster.start(settings={"threads.mode": request.param})
@@ -49,7 +49,6 @@ def receive_replies(client: socket.socket, count: int) -> None:
 
 
 def open_busy_connection(gateway: Gateway) -> socket.socket:
-    """Only a connection with traffic moves to an I/O thread."""
     client = connect_socket(gateway)
     client.recv(HANDSHAKE_REPLY_SIZE, socket.MSG_WAITALL)
     for _ in range(300):
@@ -66,10 +65,30 @@ def abandon_writes(gateway: Gateway, client: socket.socket) -> None:
 
 
 @pytest.mark.parametrize("gateway", ["always"], indirect=True)
-def test_thread_mode_applies_to_the_gateway(gateway: Gateway) -> None:
-    tasks = Path(f"/proc/{gateway.process.pid}/task")
-    with open_busy_connection(gateway):
-        wait_until(lambda: any(path.read_text() == "io\n" for path in tasks.glob("*/comm")))
+def test_further_connections_of_a_volume_get_up_to_three_more_threads(gateway: Gateway) -> None:
+    def count_threads() -> int:
+        return len(list(Path(f"/proc/{gateway.process.pid}/task").iterdir()))
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(open_busy_connection(gateway))
+        first_count = count_threads()
+        for index in range(1, 6):
+            stack.enter_context(open_busy_connection(gateway))
+            wait_until(lambda: count_threads() == first_count + min(index, 3))
+
+
+def test_half_closed_connections_do_not_wait_for_each_other(gateway: Gateway) -> None:
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(open_busy_connection(gateway)) for _ in range(4)]
+        freeze_process(gateway.process)
+        for index, client in enumerate(clients):
+            client.sendall(encode_request(WRITE, NEW_SECTOR, index * 512) * 20
+                           + encode_request(DISCONNECT))
+            client.shutdown(socket.SHUT_WR)
+        gateway.process.send_signal(signal.SIGCONT)
+        for client in clients:
+            receive_replies(client, 20)
+    assert gateway.connect(VOLUME).pread(4 * 512, 0) == 4 * NEW_SECTOR
 
 
 def test_writes_left_in_a_closed_socket_do_not_follow_a_reconnect(gateway: Gateway) -> None:

@@ -4,7 +4,9 @@ import tomllib
 
 import pytest
 
-from harness.releases import ONLY_PREVIOUS_RELEASE, make_release_view
+from harness.releases import SECOND_RELEASE
+from harness.stored_clusters import load_cluster
+
 
 PAIR = "192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4,192.0.2.5"
 
@@ -23,18 +25,16 @@ def test_generated_cluster_listens_only_on_named_addresses(unstarted_cluster, op
             if "iscsi_address" in controller] == expected_hosts
 
 
-@ONLY_PREVIOUS_RELEASE
-def test_upgraded_cluster_has_no_target_and_needs_the_feature_level(unstarted_cluster, release):
+def create_empty_pair(released):
+    released.start()
+
+
+def test_cluster_from_before_the_target_has_none(unstarted_cluster):
     cluster = unstarted_cluster
-    make_release_view(cluster, release).start()
-    cluster.run_dev("kill", "manager")
-    cluster.run_dev("start", "manager")
-    create = ["host", "create", "db1", "--iqn", "iqn.2027-01.test:db1",
-              "--output", cluster.directory / "db1.toml"]
-    assert "below feature level 3" in cluster.run(*create, expected_status=1).stderr
-    cluster.stop()
+    load_cluster(cluster, SECOND_RELEASE, create_empty_pair)
     cluster.start()
     cluster.wait_for_pools(takeover_possible=True)
-    cluster.run(*create)
+    cluster.run("host", "create", "db1", "--iqn", "iqn.2027-01.test:db1",
+                "--output", cluster.directory / "db1.toml")
     refusal = cluster.run("iscsi", "list", "--host", "db1", expected_status=1)
     assert "no controller is an iSCSI target" in refusal.stderr

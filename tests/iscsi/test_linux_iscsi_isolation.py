@@ -1,10 +1,10 @@
 """dm-multipath waits without errors while an isolated owner has no partner."""
 
 from faults.isolated_pair import MACHINES, OWNER, PARTNER
-from faults.network import Subnet
 from faults.portal_host import start_iscsi_portal_host
 from faults.portal_pair import start_portal_pair
 from harness.guest_kernel import LINUX_6_12
+from harness.network import Subnet
 from harness.waiting import wait_until
 
 

@@ -37,7 +37,7 @@ def get_reservation(cluster, volume="data"):
 
 
 def test_gateway_writes_fail_until_the_reservation_is_cleared(cluster, hosts):
-    with Gateway(cluster, ["data"]) as gateway:
+    with Gateway(cluster, ["data"], "--allow-duplicate-writes") as gateway:
         handle = gateway.connect("data")
         handle.pwrite(b"a" * SECTOR_SIZE, 0)
         reserve_volume(hosts[0])

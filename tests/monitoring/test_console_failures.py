@@ -75,6 +75,9 @@ def test_reload_signs_in_once_etcd_returns(cluster, browser):
     browser.wait_for_element(".pair-card")
     cluster.run_dev("kill", "etcd")
     browser.refresh()
+    browser.wait_for_element(".pair-card")  # The pools have confirmed the token.
+    cluster.run_dev("kill", "pair0-a-watchdog", "pair0-b-watchdog", "pair0-a", "pair0-b")
+    browser.refresh()
     browser.wait_for_text("#sign-in-error", "Retrying")
     cluster.run_dev("start", "etcd")
     browser.wait_for_element(".pair-card")

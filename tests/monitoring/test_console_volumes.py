@@ -4,6 +4,7 @@ from selenium.webdriver.common.keys import Keys
 from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS
 from harness.hosts import register_host
+from harness.sites import connect_sites, wait_for_state
 from harness.waiting import wait_until
 from monitoring.browser import create_token
 
@@ -18,6 +19,55 @@ def submit_dialog(browser, control, keys, expected_text):
         browser.press_keys(key)
     browser.wait_for_text("#dialog-result", expected_text)
     browser.press_keys(Keys.ESCAPE)
+
+
+def test_mapping_changes_its_mode_only_after_a_confirmation(cluster, browser):
+    register_host(cluster, "db1")
+    cluster.create_volume("records")
+    cluster.run("volume", "map", "records", "db1", "--read-only")
+    browser.sign_in(create_token(cluster, "administrator"))
+    open_page(browser, "volumes")
+    browser.wait_for_text("tbody", "db1 (read-only)")
+    submit_dialog(browser, "map", ["db1"], "records is mapped read-only to db1")
+    assert cluster.run_json("volume", "show", "records")["hosts"][0]["read_only"]
+    submit_dialog(browser, "map", ["db1", Keys.TAB, Keys.TAB, Keys.SPACE], "db1, read-write")
+    assert not cluster.run_json("volume", "show", "records")["hosts"][0]["read_only"]
+
+
+def test_snapshots_locks_schedules_and_deleted_volumes(cluster, browser):
+    cluster.run("snapshot", "create", cluster.create_volume("records") + "@first")
+    cluster.run("schedule", "create", "yearly", "--volume", "records", "--every", "365d", "--keep",
+                2, "--lock", "36h")
+    wait_until(lambda: "records@yearly-" in cluster.run("snapshot", "list").stdout)
+    browser.sign_in(create_token(cluster, "administrator"))
+    open_page(browser, "schedules")
+    browser.wait_for_text("tbody", "yearly\t365 d\t2\t36 h")
+    browser.wait_for_element("tbody [href='#/volumes/records']").click()
+    browser.wait_for_text("tbody", "\tyearly\tlocked until")
+    submit_dialog(browser, "action", ["7"], "Locked records@first for 7 d")
+    browser.wait_for_text("tbody", "\t–\tlocked until")
+
+    cluster.run("volume", "delete", "records")
+    open_page(browser, "deleted")
+    browser.wait_for_text("tbody", "records\t0 B of 64 MiB")
+    submit_dialog(browser, "action", [], "Restored records")
+    browser.wait_for_text("caption", "0 of 0 volumes")
+    assert cluster.run_json("volume", "show", "records")["schedules"] == ["yearly"]
+
+
+def test_replication_shows_its_lag_and_its_interruption(cluster, second_cluster, browser):
+    connect_sites(cluster, "east", second_cluster.start(), "west")
+    cluster.run("replication", "create", "offsite", "--volume", cluster.create_volume("records"),
+                "--to", "west", "--every", "1s")
+    wait_for_state(cluster, "offsite", "sending")
+    browser.sign_in(create_token(cluster, "administrator"))
+    open_page(browser, "replications")
+    browser.wait_for_text("tbody", "offsite\tsource for west\tsending\t1 s")
+    second_cluster.run("remote", "remove", "east")
+    wait_for_state(cluster, "offsite", "interrupted")
+    open_page(browser, "schedules")
+    open_page(browser, "replications")
+    browser.wait_for_text("tbody", "refuses the credential")
 
 
 @pytest.mark.cluster_settings({"tls.mode": "always"})

@@ -102,3 +102,16 @@ def test_authentication_through_takeover_and_revocation(unstarted_cluster, tmp_p
         cluster.run("host", "delete", HOST_NAME)
         cluster.run_dev("start", "pair0-a")
         wait_until(lambda: not host.list_devices(), "the device is removed")
+
+
+def test_device_becomes_writable_with_its_mapping(host):
+    cluster, guest = host.cluster, host.guest
+    host.connect_all()
+    for index in range(8):
+        name = cluster.create_volume(f"data{index}")
+        cluster.run("volume", "map", name, HOST_NAME, "--read-only")
+        device = host.wait_for_device(name)
+        assert guest.run(f"blockdev --getro {device}").strip() == "1"
+        cluster.run("volume", "map", name, HOST_NAME)
+        wait_until(lambda: guest.run(f"blockdev --getro {device}").strip() == "0", "it is writable")
+        guest.run(f"dd if=/dev/zero of={device} count=8 oflag=direct status=none")

@@ -3,10 +3,10 @@
 import time
 
 from faults.isolated_pair import MACHINES, OWNER, PARTNER
-from faults.network import Subnet
 from faults.portal_host import start_portal_host
 from faults.portal_pair import start_portal_pair
 from harness.guest_kernel import LINUX_6_12
+from harness.network import Subnet
 from harness.waiting import wait_until
 
 CONTROLLER_LOSS_SECONDS = 5

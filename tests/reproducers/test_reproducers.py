@@ -3,16 +3,14 @@
 import os
 import subprocess
 import sys
-import warnings
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT
+from harness.cluster import REPOSITORY_ROOT
 
 DIRECTORY = Path(__file__).parent
 TIMEOUT_SECONDS = 600
-MAX_SET_UP_COUNT = 3
 
 
 class BugShowsError(Exception):
@@ -25,21 +23,17 @@ def make_parameter(path):
     for frequency in ("every run", "some runs"):
         if f"# Known issue: shows in {frequency}." in header:
             marks.append(pytest.mark.xfail(raises=BugShowsError, strict=frequency == "every run"))
-    if any(line.startswith("# Extended:") for line in header):
+    if any(line.startswith(("# Known issue:", "# Extended:")) for line in header):
         marks.append(pytest.mark.extended)
     return pytest.param(path, id=f"{path.parent.name}/{path.stem}", marks=marks)
 
 
-SCRIPTS = [path for path in sorted(DIRECTORY.glob("*/*.py")) if not path.stem.endswith("_support")]
+SCRIPTS = sorted(DIRECTORY.glob("*/*.py"))
 
 
 def run_script(path, output_path):
     """Return the exit status and the end of the output."""
-    environment = {
-        "PAIRSTORE_BINARY": str(BUILD_DIRECTORY / "pairstore"),
-        **os.environ,
-        "PYTHONPATH": str(DIRECTORY.parent),
-    }
+    environment = {**os.environ, "PYTHONPATH": str(DIRECTORY.parent)}
     # A file, because a process that outlives the script would keep a pipe open.
     with output_path.open("w") as output_file:
         exit_status = subprocess.call(
@@ -51,11 +45,7 @@ def run_script(path, output_path):
 
 @pytest.mark.parametrize("path", [make_parameter(path) for path in SCRIPTS])
 def test_script(path, tmp_path):
-    for _ in range(MAX_SET_UP_COUNT):
-        exit_status, output = run_script(path, tmp_path / "output")
-        if exit_status != 2:
-            break
-        warnings.warn(f"the set-up failed:\n{output}")
+    exit_status, output = run_script(path, tmp_path / "output")
     if exit_status == 1:
         raise BugShowsError(output)
     assert exit_status == 0, f"the set-up failed:\n{output}"

@@ -2,34 +2,30 @@
 
 import dataclasses
 import os
+import shutil
 import signal
 
 import nbd
 import pytest
 
 from cluster.etcd import delete_prefix, read_prefix, write_keys
+from end_to_end.moves.conftest import SETTINGS
 from harness.gateway import Gateway
 from harness.journal_loss import stop_controllers
-from harness.moves import (
-    VOLUME_SIZE,
-    limit_checkpoints,
-    list_moves,
-    overwrite_volume,
-    roll_back_pair,
-    start_move_and_wait_for_commit,
-    verify_contents,
-    wait_for_only_copy,
-)
+from harness.moves import (VOLUME_SIZE, limit_checkpoints, list_moves, overwrite_volume,
+                           roll_back_pair, start_move_and_wait_for_commit, verify_contents,
+                           wait_for_only_copy)
 from harness.nvme_initiator import get_namespace_id
-from harness.releases import PREVIOUS_RELEASE, make_release_view
+from harness.releases import SECOND_RELEASE
+from harness.stored_clusters import load_cluster
 from harness.threads import freeze_process
 from harness.waiting import wait_until
 
-FORCED_CANCELLATION = ("move", "cancel", "data", "--accept-data-loss", "--timeout", "2s")
+FORCED_CANCELLATION = ("move", "cancel", "data", "--accept-data-loss",
+                       "--destination-stopped", "--timeout", "2s")
 
 
-def recreate_pair(cluster, pair, release=None):
-    """The pools that an earlier release creates issue the volume IDs of their predecessors."""
+def recreate_pair(cluster, pair):
     stop_controllers(cluster, pair)
     shelves = [f"{pair}-shelf{index}" for index in range(3)]
     cluster.run_dev("kill", *shelves)
@@ -37,8 +33,7 @@ def recreate_pair(cluster, pair, release=None):
         for path in cluster.directory.glob(pattern):
             path.unlink()
     limit_checkpoints(cluster, pair, "0")
-    creator = make_release_view(cluster, release) if release else cluster
-    creator.run_dev("start", *shelves, f"{pair}-a", f"{pair}-b")
+    cluster.run_dev("start", *shelves, f"{pair}-a", f"{pair}-b")
     make_direct_view(cluster).run("pool", "create", pair)
     cluster.wait_for_pools(state="online")
 
@@ -173,7 +168,18 @@ def test_recreated_destination_returns_the_volume_to_the_source(cluster, content
     verify_contents(cluster, contents)
 
 
-def test_host_does_not_follow_a_move_to_an_unrelated_volume(cluster):
+def create_second_pair_twice(released):
+    """The pools that f8caeae creates issue the volume IDs of their predecessors."""
+    released.start("--pairs", 2, pool_size="128M", settings=SETTINGS).stop()
+    for path in list(released.directory.glob("pair1-*")):
+        path.rename(path.with_name(f"spare-{path.name}"))
+    released.run_dev("up")
+
+
+def test_host_does_not_follow_a_move_to_an_unrelated_volume(unstarted_cluster):
+    cluster = unstarted_cluster
+    load_cluster(cluster, SECOND_RELEASE, create_second_pair_twice)
+    cluster.run_dev("up")
     cluster.create_volume("data", "1M")
     with Gateway(cluster, ["data"]) as gateway:
         handle = gateway.connect("data")
@@ -181,7 +187,12 @@ def test_host_does_not_follow_a_move_to_an_unrelated_volume(cluster):
         try:
             cluster.run("volume", "move", "data", "--to", "pair1-a")
             moved_id = get_namespace_id(cluster, "data")
-            recreate_pair(cluster, "pair1", PREVIOUS_RELEASE)
+            stop_controllers(cluster, "pair1", [f"pair1-shelf{index}" for index in range(3)])
+            for spare_path in list(cluster.directory.glob("spare-*")):
+                path = spare_path.with_name(spare_path.name.removeprefix("spare-"))
+                shutil.rmtree(path)
+                spare_path.rename(path)
+            cluster.run_dev("up")
             names = [f"other{index}" for index in range(moved_id)]
             for name in names:
                 cluster.create_volume(name, "1M", "pair1-a")

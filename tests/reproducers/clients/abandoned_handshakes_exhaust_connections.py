@@ -11,8 +11,11 @@ import struct
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, make_group_prefix, register_host,
-                            run_scenario, set_packet_filter, start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 GROUP_ID = 4001
 ATTEMPT_COUNT = 2100
@@ -20,7 +23,7 @@ NBD_OPT_GO = 7
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("offline", controller="pair0-a")
     cluster.create_volume("online", controller="pair0-b")
     host = register_host(cluster, "db1", "offline", "online").with_prefix(

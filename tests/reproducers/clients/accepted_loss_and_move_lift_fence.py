@@ -11,13 +11,14 @@ moves, and db2 writes N. The old process repeats open_volume() and its write, an
 import sys
 import time
 
+from harness.hosts import register_host
 from harness.moves import roll_back_pair
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M",
+    cluster = enter_cluster(stack, directory, "--pairs", "2", pool_size="128M",
                             settings={"journal.sync": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")

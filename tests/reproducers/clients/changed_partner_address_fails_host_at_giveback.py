@@ -9,15 +9,15 @@ address on the first network, its writes fail with RESERVATION CONFLICT after th
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     paths = host.connect_two_networks(10, 10)
     host.wait_for_partner_path()
     assert paths[0].write_sector("1") == "ok"

@@ -7,7 +7,9 @@ so that its copies of the Volume and Cluster are destroyed. The parent then writ
 
 import subprocess
 
-from client_support import IS_CONTROL, build_program, register_host, run_scenario, start_cluster
+from harness.client_processes import build_program
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -30,7 +32,7 @@ int main(int argument_count, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     command = [
         program,

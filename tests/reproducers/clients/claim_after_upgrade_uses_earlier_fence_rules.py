@@ -5,26 +5,29 @@ at its next new session, and the manager and the hosts have kept theirs. `volume
 db1's iSCSI initiator under the earlier rules, and db2 writes N. A forced attach with db1's host
 file on another machine lifts that fence, and the initiator's queued write O is applied.
 
+The script now upgrades from the previous release.
 --control attaches another volume between the upgrade and the claim.
 """
 
 import dataclasses
 import shutil
 
-from client_support import (BINARY, IS_CONTROL, Cluster, connect_nbd, make_block, register_host,
-                            run_scenario, start_gateway, stop_gateway)
+from harness.client_processes import connect_nbd, make_block, start_gateway, stop_gateway
+from harness.cluster import BINARY, Cluster
+from harness.hosts import register_host
 from harness.machines import make_machine
-from harness.releases import THIRD_RELEASE, build_release
-from writer_support import StockHost, read_first_byte
+from harness.releases import build_release
+from harness.reproducer import IS_CONTROL, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 
 def run_case(stack, directory):
     program_path = directory / "pairstore"
-    shutil.copy(build_release(THIRD_RELEASE) / "pairstore", program_path)
+    shutil.copy(build_release() / "pairstore", program_path)
     cluster = stack.enter_context(Cluster(directory / "cluster", binary=program_path))
     cluster.start(settings={"journal.sync": "true"})
     cluster.create_volume("records", controller="pair0-a")
-    host = StockHost(cluster, "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "iscsi", "db1", "records")
     db2 = register_host(cluster, "db2", "records")
     path = host.connect_path(0, "127.0.1.10")
     assert path.write_sector("1") == "ok"

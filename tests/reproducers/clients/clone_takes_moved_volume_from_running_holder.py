@@ -11,16 +11,17 @@ import threading
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, is_listening, make_block, register_host,
-                            run_scenario, start_cluster, start_gateway)
 
+from harness.client_processes import connect_nbd, is_listening, make_block, start_gateway
+from harness.hosts import register_host
 from harness.machines import make_machine
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 ATTEMPT_COUNT = 4
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     host = register_host(cluster, "db1", "records")
     start_gateway(stack, make_machine(host, "db1"), "records", directory / "holder.sock")

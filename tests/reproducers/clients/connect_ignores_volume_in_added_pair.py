@@ -10,8 +10,8 @@ path that it wants is reported as missing.
 import dataclasses
 import json
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 PRIVATE_ETC = ["unshare", "--mount", "sh", "-ec", """
 mount -t tmpfs none /etc; mkdir -p /etc/iscsi /etc/multipath/conf.d
@@ -21,9 +21,9 @@ PATH=/nonexistent exec "$@"
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="128M")
+    cluster = enter_cluster(stack, directory, pool_size="128M")
     cluster.create_volume("records")
-    host = StockHost(cluster, "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "iscsi", "db1", "records")
     cluster.run_dev("add-pair")
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("volume", "move", "records", "--to", "pair1")

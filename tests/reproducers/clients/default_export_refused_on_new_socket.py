@@ -9,12 +9,13 @@ the second volume is refused. There is no symbolic link and no unanswered reques
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, run_scenario, start_cluster, start_gateway,
-                            stop_gateway)
+
+from harness.client_processes import connect_nbd, start_gateway, stop_gateway
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     for volume in ("records", "pharmacy"):
         cluster.create_volume(volume)
         socket_path = directory / f"{volume}.sock"

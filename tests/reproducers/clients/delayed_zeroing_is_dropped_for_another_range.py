@@ -11,8 +11,11 @@ import time
 
 import nbd
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, make_group_prefix, run_scenario,
-                            set_packet_filter, start_cluster, start_gateway, wait_until)
+from harness.client_processes import connect_nbd, start_gateway
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
+from harness.waiting import wait_until
 
 GROUP_ID = 4001
 MARK_RULE = f"meta skgid {GROUP_ID} ct mark set 1"
@@ -32,12 +35,12 @@ def compute_range_crc(offset, length):
 
 def run_case(stack, directory):
     assert compute_range_crc(*ZEROED_RANGE) == compute_range_crc(*TRIMMED_RANGE)
-    cluster = start_cluster(stack, directory)
-    cluster.run("volume", "create", "records", "--size", "16G")
+    cluster = enter_cluster(stack, directory)
+    cluster.run("volume", "create", "records", "--size", "16G", "--shared")
     set_packet_filter(MARK_RULE)
     start_gateway(stack, cluster.with_prefix(make_group_prefix(GROUP_ID)), "records",
-                  directory / "first.sock")
-    start_gateway(stack, cluster, "records", directory / "second.sock")
+                  directory / "first.sock", "--allow-duplicate-writes")
+    start_gateway(stack, cluster, "records", directory / "second.sock", "--allow-duplicate-writes")
     first, second = (connect_nbd(directory / f"{name}.sock", "records")
                      for name in ("first", "second"))
     second.pwrite(b"S" * BLOCK_SIZE, BLOCK_SIZE)

@@ -7,12 +7,13 @@ fails with kTimeout, because the deleted volume still counts as one in the remov
 --control moves the scratch volume to pair1 instead.
 """
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("scratch", "4M", "pair0-a")
     cluster.create_volume("records", "4M", "pair1-a")
     cluster.create_volume("archive", "4M", "pair1-b")

@@ -10,16 +10,19 @@ volume read-only to db1 while db2 still writes it.
 
 import sys
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, describe_block, make_block,
-                            register_host, run_scenario, start_cluster, start_gateway, stop_gateway)
-
 from databases.guest_host import GuestProcess, make_attach_command, start_guest
+from harness.client_processes import (connect_nbd, describe_block, make_block, start_gateway,
+                                      stop_gateway)
+from harness.guest_downloads import download_guest_files
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 USES_READ_ONLY_MAPPING = "--read-only-mapping" in sys.argv
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")
@@ -67,4 +70,5 @@ def run_case(stack, directory):
     )
 
 
+download_guest_files()
 run_scenario(run_case)

@@ -11,17 +11,18 @@ Two of three rounds then select mq-deadline, as udev may, and one of those resta
 import sys
 import time
 
-from client_support import register_host, run_scenario, start_cluster
-from signal_support import build_verifier, download_kernel, list_driver_failures, run_verifiers
-
 from databases.guest_host import GuestProcess, make_attach_command, start_guest
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_12
+from harness.hosts import register_host
+from harness.reproducer import enter_cluster, run_scenario
+from harness.signal_load import build_verifier, list_driver_failures, run_verifiers
 
 TIMEOUT_SECONDS = 90
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     command = make_attach_command(
         register_host(cluster, "db1", "records"), "records --device /dev/nbd0"
@@ -56,5 +57,5 @@ def run_case(stack, directory):
     )
 
 
-download_kernel()
+download_guest_files()
 run_scenario(run_case)

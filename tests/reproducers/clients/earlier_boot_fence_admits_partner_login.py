@@ -4,6 +4,6 @@
 partner while its replacement writes. --control connects the replacement there instead.
 """
 
-from reproducers.variant_support import run_variant
+from harness.reproducer import run_variant
 
 run_variant("earlier_boot_fence_admits_second_address", "--partner-login")

@@ -9,8 +9,10 @@ so the worker blocks for ever and the process never exits.
 
 import subprocess
 
-from client_support import (BINARY, IS_CONTROL, register_host, run_scenario, start_cluster,
-                            start_process)
+from harness.client_processes import start_process
+from harness.cluster import BINARY
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 EXIT_TIMEOUT_SECONDS = 15
 RUN_COUNT = 5
@@ -56,7 +58,7 @@ def run_case(stack, directory):
     plugin = compile_source(PLUGIN_SOURCE, directory / "plugin.so", "-shared", "-fPIC",
                             f"-L{BINARY.parent}", "-lpairstore", f"-Wl,-rpath,{BINARY.parent}")
     program = compile_source(PROGRAM_SOURCE, directory / "program", "-lssl", "-lcrypto")
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     host = register_host(cluster, "db1", cluster.create_volume("records"))
     for run_index in range(RUN_COUNT):
         process = start_process(stack, [program, plugin, host.config_path, int(IS_CONTROL)],

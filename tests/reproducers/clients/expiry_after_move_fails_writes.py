@@ -9,15 +9,18 @@ source keeps no results, because the session no longer has a volume there, so th
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            set_packet_filter, start_cluster, start_gateway)
-from writer_support import ISOLATED_GROUP_ID, make_isolatable_view
+
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ISOLATED_GROUP_ID, make_isolatable_view
 
 EXPIRY_SECONDS = 6
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"session.expiry": f'"{EXPIRY_SECONDS}s"'})
+    cluster = enter_cluster(stack, directory, settings={"session.expiry": f'"{EXPIRY_SECONDS}s"'})
     cluster.create_volume("records", "4M")
     db1 = register_host(cluster, "db1", "records")
     start_gateway(stack, make_isolatable_view(db1), "records", directory / "db1.sock")

@@ -9,8 +9,9 @@ demand.
 
 import subprocess
 
-from client_support import (IS_CONTROL, build_program, register_host, run_scenario, start_cluster,
-                            start_process)
+from harness.client_processes import build_program, start_process
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -35,7 +36,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("data", controller="pair0-a")
     cluster.create_volume("log", controller="pair0-a" if IS_CONTROL else "pair0-b")
     host = register_host(cluster, "db1", "data", "log")

@@ -7,14 +7,17 @@ After a later `host rotate --overlap` the gateway reconnects, reads that file, a
 """
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, describe_block, make_block, register_host,
-                            run_scenario, set_packet_filter, start_cluster, start_gateway,
-                            stop_gateway)
-from writer_support import isolate_processes, make_isolatable_view, read_first_byte
+
+from harness.client_processes import (connect_nbd, describe_block, make_block, start_gateway,
+                                      stop_gateway)
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import isolate_processes, make_isolatable_view, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

@@ -10,17 +10,18 @@ reconnects, as after any takeover or network error, and its queued write O is ap
 import dataclasses
 import sys
 
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway, stop_gateway)
+from harness.client_processes import connect_nbd, make_block, start_gateway, stop_gateway
+from harness.hosts import register_host
 from harness.machines import make_machine
-from writer_support import StockHost, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     path = host.connect_path(0, "127.0.1.10")
     assert path.write_sector("1") == "ok"
 

@@ -8,14 +8,16 @@ unshared. Then the gateway is restarted with SIGTERM.
 
 import subprocess
 
-from client_support import (IS_CONTROL, register_host, run_scenario, start_cluster, start_gateway,
-                            start_process, stop_gateway, wait_until)
+from harness.client_processes import start_gateway, start_process, stop_gateway
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.waiting import wait_until
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M", "--shared")
-    host = register_host(cluster, "db1", "records")
+    host = register_sharing_host(cluster, "db1", "records")
     socket_path = directory / "nbd.sock"
     gateway = start_gateway(stack, host, "records", socket_path)
     output_path = directory / "qemu.txt"

@@ -9,14 +9,16 @@ volume attached, and never writes. QEMU's next write fails, and so does every la
 import subprocess
 import sys
 
-from client_support import (IS_CONTROL, register_host, run_scenario, start_cluster, start_gateway,
-                            start_process, stop_gateway, wait_until)
+from harness.client_processes import start_gateway, start_process, stop_gateway
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.waiting import wait_until
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M", "--shared")
-    db1, db2 = (register_host(cluster, name, "records") for name in ("db1", "db2"))
+    db1, db2 = (register_sharing_host(cluster, name, "records") for name in ("db1", "db2"))
     other_gateway = start_gateway(stack, db2, "records", directory / "db2.sock")
     if IS_CONTROL:
         stop_gateway(other_gateway)

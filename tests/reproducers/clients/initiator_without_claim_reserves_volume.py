@@ -8,18 +8,19 @@ refused as a writer. It can still register and reserve, after which every write 
 import dataclasses
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway)
-from writer_support import StockHost
 
-from reproducers.fleet.move_support import REGISTER, RESERVE
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.iscsi_initiator import REGISTER, RESERVE
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "iscsi", "db1", "records")
     view = (register_host(cluster, "db2", "records") if IS_CONTROL
             else dataclasses.replace(cluster, host_file=host.host_file))
     start_gateway(stack, view, "records", directory / "holder.sock")

@@ -8,8 +8,10 @@ opens and writes `log` for the first time, and its successor fails.
 
 import tomllib
 
-from client_support import IS_CONTROL, register_host, run_scenario, set_packet_filter, start_cluster
-from writer_support import ISOLATED_GROUP_ID, LibraryProcess, make_isolatable_view
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ISOLATED_GROUP_ID, LibraryProcess, make_isolatable_view
 
 INSTANCE_NAME = "pharmacy-db-1"
 
@@ -22,7 +24,7 @@ def isolate_from_first_pair(cluster):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", "2", pool_size="128M")
     cluster.create_volume("data", "4M", "pair0-a")
     cluster.create_volume("log", "4M", "pair1-a")
     host = register_host(cluster, "db1", "data", "log")

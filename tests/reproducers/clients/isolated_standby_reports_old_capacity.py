@@ -8,13 +8,13 @@ The standby is cut off from every node, but its iSCSI host still reaches it. The
 import struct
 import time
 
-from client_support import (IS_CONTROL, make_group_prefix, run_scenario, set_packet_filter,
-                            start_cluster)
-from writer_support import ISOLATED_GROUP_ID, StockHost
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.iscsi_initiator import GOOD
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import MIB
+from harness.volume_writers import ISOLATED_GROUP_ID, ScriptedHost
 from harness.waiting import wait_until
-from reproducers.fleet.move_support import GOOD, MIB
 
 READ_CAPACITY_10 = bytes([0x25]) + bytes(9)
 PROPAGATION_SECONDS = 6
@@ -34,13 +34,14 @@ def read_capacity(path):
 
 def run_case(stack, directory):
     settings = {"giveback.automatic": "false", **STALL_TOLERANT_SETTINGS}
-    cluster = start_cluster(stack, directory, settings=settings)
+    cluster = enter_cluster(stack, directory, settings=settings)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run_dev("kill", "pair0-b")
     cluster.wait_for_pools(state="online", current_owner="pair0-a")
     cluster.with_prefix(make_group_prefix(ISOLATED_GROUP_ID)).run_dev("start", "pair0-b")
     cluster.wait_for_pools(takeover_possible=True)
-    path = StockHost(cluster, "iscsi", "db1", cluster.create_volume("data", "8M")).connect_path(1)
+    path = ScriptedHost(cluster, "iscsi", "db1",
+                        cluster.create_volume("data", "8M")).connect_path(1)
     wait_until(lambda: read_capacity(path) == 8 * MIB, "the standby reports 8 MiB")
     if not IS_CONTROL:
         portal_port = path.session.socket.getpeername()[1]

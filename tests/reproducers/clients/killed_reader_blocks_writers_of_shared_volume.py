@@ -12,8 +12,11 @@ import sys
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway, start_process, stop_gateway)
+
+from harness.client_processes import (connect_nbd, make_block, start_gateway, start_process,
+                                      stop_gateway)
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 IS_SAME_PROCESS = "--same-process" in sys.argv
 READER = """
@@ -39,9 +42,9 @@ def write_block(socket_path):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M", "--shared")
-    db1, db2 = (register_host(cluster, name, "records") for name in ("db1", "db2"))
+    db1, db2 = (register_sharing_host(cluster, name, "records") for name in ("db1", "db2"))
     if not IS_SAME_PROCESS:
         db1 = db1.with_prefix(["unshare", "--pid", "--kill-child", "--mount-proc"])
     socket_path = directory / "db1.sock"

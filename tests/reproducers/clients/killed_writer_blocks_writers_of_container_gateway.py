@@ -10,14 +10,16 @@ import subprocess
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, register_host, run_scenario, start_cluster,
-                            start_gateway)
+
+from harness.client_processes import connect_nbd, start_gateway
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M", "--shared")
-    db1, db2 = (register_host(cluster, name, "records") for name in ("db1", "db2"))
+    db1, db2 = (register_sharing_host(cluster, name, "records") for name in ("db1", "db2"))
     socket_path = directory / "db1.sock"
     start_gateway(stack, db2, "records", directory / "db2.sock")
     container = db1.with_prefix(["unshare", "--pid", "--mount-proc", "--kill-child"])

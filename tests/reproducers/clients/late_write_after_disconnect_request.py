@@ -12,18 +12,22 @@ import sys
 import time
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, describe_block, make_block,
-                            make_group_prefix, register_host, run_scenario, set_packet_filter,
-                            start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, describe_block, make_block, start_gateway
+from harness.hosts import register_sharing_host
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 GROUP_ID = 4001
 USES_LIMIT = "--limit" in sys.argv
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
-    host = register_host(cluster, "db1", "records")
+    cluster.run("volume", "share", "records")
+    host = register_sharing_host(cluster, "db1", "records")
     start_gateway(
         stack, host.with_prefix(make_group_prefix(GROUP_ID)), "records", directory / "1.sock"
     )

@@ -8,7 +8,8 @@ std::bad_alloc. --control keeps the limit, and starts four writes.
 import signal
 import subprocess
 
-from client_support import IS_CONTROL, build_program, run_scenario, start_cluster
+from harness.client_processes import build_program
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -36,7 +37,7 @@ int main(int argument_count, char** arguments) {
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     result = subprocess.run(
         [build_program(directory, SOURCE), cluster.config_path, *([] if IS_CONTROL else ["limit"])],

@@ -11,7 +11,9 @@ import collections
 import subprocess
 import sys
 
-from client_support import IS_CONTROL, build_program, register_host, run_scenario, start_cluster
+from harness.client_processes import build_program
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 RUN_COUNT = 150
 MODE = "local" if IS_CONTROL else "exit" if "--exit" in sys.argv else "global"
@@ -34,7 +36,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory, settings={"tls.mode": "always"})
+    cluster = enter_cluster(stack, directory, settings={"tls.mode": "always"})
     cluster.create_volume("records", controller="pair0-a")
     host = register_host(cluster, "db1", "records")
     cluster.run_dev("kill", "pair0-b")

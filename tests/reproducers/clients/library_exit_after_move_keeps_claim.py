@@ -6,12 +6,13 @@ has followed. db2 is then refused.
 --control lets the process write once between the move and its exit.
 """
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="128M")
+    cluster = enter_cluster(stack, directory, pool_size="128M")
     cluster.create_volume("records", "4M")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

@@ -10,7 +10,9 @@ An exit handler of the program then takes 0.5 s, which makes the crash frequent.
 import subprocess
 import time
 
-from client_support import BINARY, IS_CONTROL, register_host, run_scenario, start_cluster
+from harness.cluster import BINARY
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 OBSERVATION_SECONDS = 20
 PLUGIN_SOURCE = r"""
@@ -48,7 +50,7 @@ def run_case(stack, directory):
     plugin = compile_source(PLUGIN_SOURCE, directory / "plugin.so", "-shared", "-fPIC",
                             f"-L{BINARY.parent}", "-lpairstore", f"-Wl,-rpath,{BINARY.parent}")
     program = compile_source(PROGRAM_SOURCE, directory / "program", "-lssl", "-lcrypto")
-    cluster = start_cluster(stack, directory, settings={"tls.mode": "always"})
+    cluster = enter_cluster(stack, directory, settings={"tls.mode": "always"})
     host = register_host(cluster, "db1", cluster.create_volume("records"))
     cluster.run_dev("kill", "pair0-b")
     command = [program, plugin, host.config_path, str(int(not IS_CONTROL))]

@@ -9,8 +9,9 @@ owner hangs, and before the takeover the program starts 1,000 writes of 4 KiB to
 import subprocess
 import time
 
-from client_support import (IS_CONTROL, build_program, register_host, run_scenario, start_cluster,
-                            start_process)
+from harness.client_processes import build_program, start_process
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -48,7 +49,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     for name in ("records", "archive"):
         cluster.create_volume(name, controller="pair0-a")
     cluster.run("volume", "limit", "archive", "--iops", 20)

@@ -9,17 +9,17 @@ next attach merges the older ones, and the pool then refuses to open 'records' f
 
 import signal
 
-from client_support import (IS_CONTROL, register_host, run_scenario, start_cluster, start_gateway,
-                            stop_gateway)
-from writer_support import LibraryProcess
-
+from harness.client_processes import start_gateway, stop_gateway
+from harness.hosts import register_host
 from harness.machines import make_machine
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 FENCE_COUNT = 4 if IS_CONTROL else 34
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"session.expiry": '"2s"'})
+    cluster = enter_cluster(stack, directory, settings={"session.expiry": '"2s"'})
     host = register_host(cluster, "db1", *(cluster.create_volume(name, "4M", controller="pair0-a")
                                            for name in ("records", "other")))
     client = LibraryProcess(stack, directory, host).open_and_write("other", "1")

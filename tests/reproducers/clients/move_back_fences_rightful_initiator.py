@@ -10,8 +10,8 @@ has moved back.
 import sys
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def connect_and_write(host, source_host, character):
@@ -25,10 +25,10 @@ def connect_and_write(host, source_host, character):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", "2", pool_size="128M")
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records", controller="pair0-a")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     assert connect_and_write(host, "127.0.1.10", "1") == "ok"
     cluster.run("volume", "move", "records", "--to", "pair1-a")
     host.locate_volume()

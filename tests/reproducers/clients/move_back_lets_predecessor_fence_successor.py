@@ -9,14 +9,16 @@ takes for one that all its volumes have left. It opens `archive`, fences its suc
 
 import signal
 
-from client_support import (HOST_PORTS, IS_CONTROL, register_host, run_scenario, set_packet_filter,
-                            start_cluster)
-from writer_support import (ISOLATED_GROUP_ID, LibraryProcess, make_isolatable_view,
-                            read_first_byte)
+from harness.client_processes import HOST_PORTS
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import (ISOLATED_GROUP_ID, LibraryProcess, make_isolatable_view,
+                                    read_first_byte)
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", "4M", "pair0-a")
     cluster.create_volume("archive", "4M", "pair1-b")
     host = register_host(cluster, "db1", "records", "archive")

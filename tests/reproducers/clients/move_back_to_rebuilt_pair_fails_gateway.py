@@ -9,14 +9,16 @@ import shutil
 import time
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, describe_block, make_block,
-                            register_host, run_scenario, start_cluster, start_gateway)
 
+from harness.client_processes import connect_nbd, describe_block, make_block, start_gateway
 from harness.cluster import CONTROLLERS, PAIR_NODES, SHELVES
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", controller="pair0-a")
     host = register_host(cluster, "db1", "records")
     start_gateway(stack, host, "records", directory / "nbd.sock")

@@ -6,12 +6,14 @@ to read. After a move, with every node and path working, all its reads fail.
 """
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, register_host, run_scenario, start_cluster,
-                            start_gateway)
+
+from harness.client_processes import connect_nbd, start_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

@@ -12,16 +12,18 @@ import dataclasses
 import sys
 import time
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, run_scenario, start_cluster,
-                            start_gateway, stop_gateway, wait_until)
-from writer_support import StockHost
+from harness.client_processes import connect_nbd, start_gateway, stop_gateway
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
+from harness.volume_writers import ScriptedHost
+from harness.waiting import wait_until
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     paths = [host.connect_path(0), host.connect_path(1)]
     assert paths[0].write_sector("1") == "ok"
     for path in paths:

@@ -8,10 +8,9 @@ write of O succeeds.
 
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 
 def connect_and_write(host, source_host, character):
@@ -23,10 +22,10 @@ def connect_and_write(host, source_host, character):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M",
+    cluster = enter_cluster(stack, directory, "--pairs", "2", pool_size="128M",
                             settings=STALL_TOLERANT_SETTINGS)
     cluster.create_volume("records", controller="pair1-a" if IS_CONTROL else "pair0-a")
-    host = StockHost(cluster, "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "iscsi", "db1", "records")
     assert connect_and_write(host, "127.0.1.10", "1") == "ok"
     if not IS_CONTROL:
         cluster.run("volume", "move", "records", "--to", "pair1-a")

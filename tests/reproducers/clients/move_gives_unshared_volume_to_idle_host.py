@@ -6,19 +6,23 @@ unshared and then moved while db1 is idle. db2 reads it, and then db1 is the fir
 """
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, make_block, register_host,
-                            run_scenario, start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run(
         "volume", "create", "records", "--size", "64M", "--shared", "--controller", "pair0-a"
     )
     clients = {}
     for name in ("db2", "db1"):
         start_gateway(
-            stack, register_host(cluster, name, "records"), "records", directory / f"{name}.sock"
+            stack, register_sharing_host(cluster, name, "records"), "records",
+            directory / f"{name}.sock"
         )
         clients[name] = connect_nbd(directory / f"{name}.sock", "records")
     clients["db1"].pwrite(make_block("shared"), 0)

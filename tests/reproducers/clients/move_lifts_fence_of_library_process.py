@@ -6,12 +6,13 @@ and is refused. After a move, both succeed.
 --control leaves the move out.
 """
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess, read_first_byte
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

@@ -8,15 +8,16 @@ drops the mark that the crashed process's session is superseded, so another host
 
 import time
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 HOST_TIMEOUT_SECONDS = 2
 REPLACEMENT_TIMEOUT_SECONDS = 20
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory,
+    cluster = enter_cluster(stack, directory,
                             settings={"detection.host_timeout": f'"{HOST_TIMEOUT_SECONDS}s"'})
     cluster.create_volume("records")
     db1, db2 = (register_host(cluster, name, "records") for name in ("db1", "db2"))

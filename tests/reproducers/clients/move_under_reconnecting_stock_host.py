@@ -10,15 +10,15 @@ I/O fails once it has reconnected.
 import sys
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     owner_path, partner_path = host.connect_path(0), host.connect_path(1)
     assert owner_path.write_sector("1") == "ok"
     time.sleep(1)

@@ -9,8 +9,8 @@ writes N and disconnects. The original returns and is refused as fenced. The ope
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 HAS_OPTION_AT_START = "--clear" in sys.argv
 
@@ -28,10 +28,10 @@ def connect_and_write(host, number, character):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme", "db1", "records")
+    host = ScriptedHost(cluster, "nvme", "db1", "records")
     set_address_option(cluster, host, HAS_OPTION_AT_START)
     assert connect_and_write(host, 10, "1") == "ok"
     assert connect_and_write(host, 20, "N") == "ok"

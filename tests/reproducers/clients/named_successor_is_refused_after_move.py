@@ -8,14 +8,15 @@ The program crashes on machine 1, and its volume moves. Its restart on machine 2
 import sys
 import time
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
+from harness.hosts import register_host
 from harness.machines import make_machine
-from writer_support import LibraryProcess
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 
 def run_case(stack, directory):
     has_expiry = "--expiry" in sys.argv and not IS_CONTROL
-    cluster = start_cluster(stack, directory,
+    cluster = enter_cluster(stack, directory,
                             settings={"session.expiry": '"3s"'} if has_expiry else {})
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")

@@ -11,21 +11,22 @@ the kernel's default, a signal makes the driver complete the wrong request.
 import shutil
 import sys
 
-from client_support import register_host, run_scenario, start_cluster
-from signal_support import build_verifier, download_kernel, list_driver_failures, run_verifiers
-
 from databases.guest_host import GuestProcess, make_attach_command
 from harness.cluster import REPOSITORY_ROOT
 from harness.guest import Guest
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_12
 from harness.guest_packages import unpack_packages
+from harness.hosts import register_host
 from harness.iscsi_host import GUEST_PACKAGES
+from harness.reproducer import enter_cluster, run_scenario
+from harness.signal_load import build_verifier, list_driver_failures, run_verifiers
 
 ROUND_COUNT = 5
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     host = register_host(cluster, "db1", cluster.create_volume("records"))
     command = make_attach_command(host, "records --socket /run/nbd.sock")
     program = build_verifier(cluster.directory)
@@ -49,6 +50,6 @@ def run_case(stack, directory):
     return "[none]" not in scheduler, f"every read returned the latest write with {scheduler}"
 
 
-download_kernel()
+download_guest_files()
 PACKAGE_DIRECTORY = unpack_packages("iscsi", GUEST_PACKAGES)
 run_scenario(run_case)

@@ -10,8 +10,10 @@ import subprocess
 import threading
 import time
 
-from client_support import (HOST_PORTS, IS_CONTROL, connect_nbd, make_block, make_group_prefix,
-                            register_host, run_scenario, start_cluster, start_gateway)
+from harness.client_processes import HOST_PORTS, connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.packet_filter import make_group_prefix
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 HOST_COUNT = 4
 FIRST_GROUP_ID = 4001
@@ -33,7 +35,7 @@ def run_case(stack, directory):
         "table ip hosts {\nchain source {\ntype nat hook postrouting priority"
         f" 100;\n{rules}\n}}\n}}\n"
     )
-    cluster = start_cluster(stack, directory, settings={"tls.mode": "always"})
+    cluster = enter_cluster(stack, directory, settings={"tls.mode": "always"})
     clients = []
     for index in range(HOST_COUNT):
         name = cluster.create_volume(f"db{index}", controller="pair0-a")

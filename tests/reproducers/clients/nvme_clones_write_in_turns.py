@@ -12,10 +12,11 @@ With --control, that clone has a boot ID of its own.
 import sys
 import uuid
 
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway)
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
 from harness.machines import make_machine
-from writer_support import StockHost
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def run_process_case(stack, directory, cluster):
@@ -36,12 +37,12 @@ def run_process_case(stack, directory, cluster):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
     if "--process" in sys.argv:
         return run_process_case(stack, directory, cluster)
-    host = StockHost(cluster, "nvme", "db1", "records")
+    host = ScriptedHost(cluster, "nvme", "db1", "records")
     original = host.connect_path(0, "127.0.1.10")
     clone = host.connect_path(1, "127.0.1.20", b"clone" if IS_CONTROL else b"original")
     results = [original.write_sector("1")]

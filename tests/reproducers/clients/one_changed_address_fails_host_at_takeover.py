@@ -9,8 +9,8 @@ address on the second network, so after a takeover its writes fail with RESERVAT
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def connect_machine(host, *numbers):
@@ -20,10 +20,10 @@ def connect_machine(host, *numbers):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     paths = connect_machine(host, 10, 10)
     assert paths[0].write_sector("1") == "ok"
     for path in paths:

@@ -7,7 +7,9 @@ open_timeout of 3 s and no request_timeout, which is the default.
 
 import subprocess
 
-from client_support import IS_CONTROL, build_program, register_host, run_scenario, start_cluster
+from harness.client_processes import build_program
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 LIMIT_SECONDS = 40
 SOURCE = r"""
@@ -25,7 +27,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     host = register_host(cluster, "db1", "records")
     cluster.run_dev(

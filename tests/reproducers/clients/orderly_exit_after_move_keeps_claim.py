@@ -5,12 +5,13 @@ operator releases the claim, which also fences db1.
 --control lets the gateway write once between the move and its exit.
 """
 
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway, stop_gateway)
+from harness.client_processes import connect_nbd, make_block, start_gateway, stop_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

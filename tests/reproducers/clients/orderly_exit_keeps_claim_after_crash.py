@@ -8,7 +8,9 @@ client of its machine runs any more. Another host then opens the volume.
 import subprocess
 import time
 
-from client_support import IS_CONTROL, build_program, register_host, run_scenario, start_cluster
+from harness.client_processes import build_program
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -25,7 +27,7 @@ int main(int argument_count, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

@@ -9,15 +9,15 @@ replacement's, its write of O succeeds after a takeover.
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     original = host.connect_two_networks(10, 10)
     host.wait_for_partner_path()
     assert original[0].write_sector("1") == "ok"

@@ -10,15 +10,17 @@ import time
 
 import nbd
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, register_host, run_scenario,
-                            start_cluster, start_gateway)
+from harness.client_processes import connect_nbd, start_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 LOCATION_CHECK_SECONDS = 5
 WRITE_TIMEOUT_SECONDS = 20
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", "4M")
     host = register_host(cluster, "db1", "records")
     socket_path = directory / "records.sock"

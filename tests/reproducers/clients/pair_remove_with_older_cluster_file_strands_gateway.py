@@ -11,16 +11,19 @@ import time
 
 import nbd
 
-from client_support import (BINARY, BLOCK_SIZE, IS_CONTROL, Cluster, connect_nbd, register_host,
-                            run_scenario, start_cluster, start_gateway)
+from harness.client_processes import connect_nbd, start_gateway
+from harness.cluster import Cluster
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 WRITE_TIMEOUT_SECONDS = 20
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="128M")
+    cluster = enter_cluster(stack, directory, pool_size="128M")
     older_path = shutil.copy(cluster.config_path, cluster.directory / "operator.toml")
-    operator = cluster if IS_CONTROL else Cluster(cluster.directory, binary=BINARY,
+    operator = cluster if IS_CONTROL else Cluster(cluster.directory,
                                                   host_file=older_path)
     cluster.run_dev("add-pair")
     cluster.wait_for_pools(takeover_possible=True)

@@ -10,19 +10,18 @@ address on the first network, so after the giveback its writes fail with RESERVA
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory,
+    cluster = enter_cluster(stack, directory,
                             settings={**STALL_TOLERANT_SETTINGS, "giveback.automatic": "false",
                                       "detection.host_timeout": '"2s"'})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     paths = host.connect_two_networks(10, 10)
     host.wait_for_partner_path()
     assert paths[0].write_sector("1") == "ok"

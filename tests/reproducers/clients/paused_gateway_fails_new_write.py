@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A write that nobody has retried succeeds after a pause of its gateway.
 
 A client alternates between two gateways, with one request at a time. While the first is paused, it
@@ -11,22 +10,23 @@ import time
 
 import nbd
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, run_scenario, start_cluster,
-                            start_gateway)
-
+from harness.client_processes import connect_nbd, start_gateway
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 from harness.threads import freeze_process
+from harness.units import BLOCK_SIZE
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
-    cluster.create_volume("records")
-    gateway = start_gateway(stack, cluster, "records", directory / "first.sock")
-    start_gateway(stack, cluster, "records", directory / "second.sock")
+    cluster = enter_cluster(stack, directory)
+    cluster.run("volume", "create", "records", "--size", "64M", "--shared")
+    gateway = start_gateway(stack, cluster, "records", directory / "first.sock",
+                            "--allow-duplicate-writes")
+    start_gateway(stack, cluster, "records", directory / "second.sock", "--allow-duplicate-writes")
     first, second = (connect_nbd(directory / f"{name}.sock", "records")
                      for name in ("first", "second"))
     first.pwrite(b"0" * BLOCK_SIZE, 0)
     freeze_process(gateway)
-    time.sleep(1)  # Exceeds the gateway's minimum retry delay.
+    time.sleep(1)
     if not IS_CONTROL:
         second.zero(BLOCK_SIZE, 0)
     second.pwrite(b"B" * BLOCK_SIZE, 0)

@@ -7,22 +7,21 @@ sends LOGICAL UNIT RESET, and db2's unfinished write is aborted.
 
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster, wait_until
-from writer_support import StockHost
-
-from reproducers.fleet.move_support import (GOOD, PREEMPT_AND_ABORT, REGISTER, RESERVE,
-                                            make_block_cdb)
+from harness.iscsi_initiator import GOOD, PREEMPT_AND_ABORT, REGISTER, RESERVE, make_block_cdb
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost
+from harness.waiting import wait_until
 
 LOGICAL_UNIT_RESET = 5
 EXCLUSIVE_ACCESS = 3
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("volume", "create", "quorum", "--size", "8M", "--shared", "--controller", "pair0-a")
-    db1, db2 = (StockHost(cluster, "iscsi", name, "quorum", "--allow-duplicate-writes"
-                          ).connect_path(0) for name in ("db1", "db2"))
+    db1, db2 = (ScriptedHost(cluster, "iscsi", name, "quorum", "--allow-duplicate-writes"
+                             ).connect_path(0) for name in ("db1", "db2"))
     for path, arguments in ((db1, (REGISTER, 0, 1)), (db2, (REGISTER, 0, 2)),
                             (db1, (RESERVE, 1, 0, EXCLUSIVE_ACCESS)),
                             (db2, (PREEMPT_AND_ABORT, 2, 1, EXCLUSIVE_ACCESS))):

@@ -8,12 +8,14 @@ paused while the second runs a read-only `attach`. After it resumes, all its req
 import signal
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     host = register_host(cluster, "db1", cluster.create_volume("records"))
     (directory / "run").mkdir()
 

@@ -6,8 +6,10 @@ removed pool times out, which counts as unanswered, so open_volume fails with kT
 --control leaves the removed pair running.
 """
 
-from client_support import IS_CONTROL, build_program, register_host, run_scenario, start_cluster
-from writer_support import SOURCE, LibraryProcess
+from harness.client_processes import build_program
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import SOURCE, LibraryProcess
 
 NAME_OPTION = ".instance_name = arguments[2]"
 TIMEOUT_OPTION = ", .request_timeout = std::chrono::seconds(2)"
@@ -16,7 +18,7 @@ TIMEOUT_OPTION = ", .request_timeout = std::chrono::seconds(2)"
 def run_case(stack, directory):
     assert NAME_OPTION in SOURCE
     build_program(directory, SOURCE.replace(NAME_OPTION, NAME_OPTION + TIMEOUT_OPTION))
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", "4M", "pair0-a")
     cluster.create_volume("archive", "4M", "pair1-b")
     host = register_host(cluster, "db1", "records", "archive")

@@ -7,12 +7,13 @@ with kTimeout, because the process waits for the removed pool to confirm its ses
 --control leaves the removed pair running.
 """
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", "4M", "pair0-a")
     cluster.create_volume("archive", "4M", "pair1-b")
     host = register_host(cluster, "db1", "records", "archive")

@@ -9,9 +9,10 @@ for the removed pools and fail, without another lookup after the takeover.
 
 import time
 
-from client_support import (IS_CONTROL, register_host, run_scenario, start_cluster, start_gateway,
-                            stop_gateway)
-from writer_support import LibraryProcess
+from harness.client_processes import start_gateway, stop_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 OWNER, PARTNER = "pair1-a", "pair1-b"
 # With the adaptive timeouts, an idle machine's takeover can end within the lookup's 300 ms.
@@ -19,7 +20,7 @@ SETTINGS = {"detection.peer_timeout": "3s", "watchdog.hang_timeout": "3s"}
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="128M", settings=SETTINGS)
+    cluster = enter_cluster(stack, directory, pool_size="128M", settings=SETTINGS)
     cluster.create_volume("records", "4M")
     host = register_host(cluster, "db1", "records")
     cluster.run_dev("add-pair")

@@ -1,7 +1,7 @@
 """A connected client keeps writing after the directory of its gateway's socket has been removed.
 
-A second gateway of the machine has attached the volume, and never had a client. Every write that
-follows an idle second then needs SOCKET.clients, and fails. --control keeps the directory.
+Every write that follows an idle second needs a file in that directory, and fails.
+--control keeps the directory.
 """
 
 import shutil
@@ -9,16 +9,16 @@ import time
 
 import nbd
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, run_scenario, start_cluster,
-                            start_gateway)
+from harness.client_processes import connect_nbd, start_gateway
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M")
     socket_directory = directory / "run"
     socket_directory.mkdir()
-    start_gateway(stack, cluster, "records", directory / "standby.sock")
     start_gateway(stack, cluster, "records", socket_directory / "nbd.sock")
     client = connect_nbd(socket_directory / "nbd.sock", "records")
     if not IS_CONTROL:

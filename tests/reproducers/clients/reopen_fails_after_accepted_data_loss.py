@@ -4,13 +4,13 @@ A library program calls open_volume() again, as its error message says. That fai
 --control opens the volume from a new process.
 """
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
 from harness.moves import roll_back_pair
-from writer_support import LibraryProcess
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"journal.sync": "false"})
+    cluster = enter_cluster(stack, directory, settings={"journal.sync": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
     process = LibraryProcess(stack, directory, cluster).open_and_write("records", "1")

@@ -11,8 +11,9 @@ import select
 import sys
 import time
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 IS_RESTORE = "--restore" in sys.argv
 IS_LOST_SOURCE = "--lost-source" in sys.argv
@@ -26,7 +27,7 @@ def execute_command(process, command):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", "2", pool_size="128M")
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
     LibraryProcess(stack, directory, cluster).open_and_write("records", "1").close()

@@ -13,10 +13,10 @@ original returns, and its write of O succeeds.
 import sys
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster, wait_until
-from writer_support import PATH_CONFIRMATION_SECONDS, StockHost, read_first_byte
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import PATH_CONFIRMATION_SECONDS, ScriptedHost, read_first_byte
+from harness.waiting import wait_until
 
 HAS_MOVE = "--move" in sys.argv
 
@@ -28,12 +28,12 @@ def connect_machine(host, number):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory,
+    cluster = enter_cluster(stack, directory,
                             settings={**STALL_TOLERANT_SETTINGS, "giveback.automatic": "false",
                                       "detection.host_timeout": '"2s"'})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     original = host.connect_two_networks(10, 10)
     host.wait_for_partner_path()
     assert original[0].write_sector("1") == "ok"

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A replacement that takes a volume fences the old boot, also if it uses only one controller.
 
 An iSCSI host with two storage networks writes. While it has a session on the owner, its replacement
@@ -11,19 +10,18 @@ logs out. After the giveback, the original's write of O from its first address s
 import sys
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import PATH_CONFIRMATION_SECONDS, StockHost, read_first_byte
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import PATH_CONFIRMATION_SECONDS, ScriptedHost, read_first_byte
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory,
+    cluster = enter_cluster(stack, directory,
                             settings={**STALL_TOLERANT_SETTINGS, "giveback.automatic": "false",
                                       "detection.host_timeout": '"2s"'})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     original = host.connect_two_networks(10, 10)
     host.wait_for_partner_path()
     assert original[0].write_sector("1") == "ok"

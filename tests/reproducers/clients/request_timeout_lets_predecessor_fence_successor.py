@@ -7,10 +7,12 @@ fences its successor and writes O.
 --control sets no request_timeout.
 """
 
-from client_support import (HOST_PORTS, IS_CONTROL, build_program, register_host, run_scenario,
-                            set_packet_filter, start_cluster)
-from writer_support import (ISOLATED_GROUP_ID, SOURCE, LibraryProcess, make_isolatable_view,
-                            read_first_byte)
+from harness.client_processes import HOST_PORTS, build_program
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import (ISOLATED_GROUP_ID, SOURCE, LibraryProcess, make_isolatable_view,
+                                    read_first_byte)
 
 NAME_OPTION = ".instance_name = arguments[2]"
 TIMEOUT_OPTION = ", .request_timeout = std::chrono::seconds(2)"
@@ -20,7 +22,7 @@ def run_case(stack, directory):
     assert NAME_OPTION in SOURCE
     options = NAME_OPTION if IS_CONTROL else NAME_OPTION + TIMEOUT_OPTION
     build_program(directory, SOURCE.replace(NAME_OPTION, options))
-    cluster = start_cluster(stack, directory, "--pairs", 2, pool_size="128M")
+    cluster = enter_cluster(stack, directory, "--pairs", 2, pool_size="128M")
     cluster.create_volume("records", "4M", "pair0-a")
     cluster.create_volume("archive", "4M", "pair1-b")
     host = register_host(cluster, "db1", "records", "archive")

@@ -5,12 +5,14 @@ db1 reserves a shared volume over iSCSI. db2 overwrites db1's sector through a g
 """
 
 import nbd
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import StockHost
 
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
-from reproducers.fleet.move_support import GOOD, SECTOR_SIZE
+from harness.hosts import register_sharing_host
+from harness.iscsi_initiator import GOOD
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import SECTOR_SIZE
+from harness.volume_writers import ScriptedHost
 
 RESERVE_6 = bytes([0x16, 0, 0, 0, 0, 0])
 MAP_OPTION = "--allow-duplicate-writes"
@@ -18,9 +20,9 @@ MAP_OPTION = "--allow-duplicate-writes"
 
 def write_as_second_host(cluster):
     if IS_CONTROL:
-        host = StockHost(cluster, "iscsi", "db2", "quorum", MAP_OPTION)
+        host = ScriptedHost(cluster, "iscsi", "db2", "quorum", MAP_OPTION)
         return host.connect_path(0).write_sector("2")
-    with Gateway(register_host(cluster, "db2", "quorum"), ["quorum"]) as gateway:
+    with Gateway(register_sharing_host(cluster, "db2", "quorum"), ["quorum"]) as gateway:
         try:
             gateway.connect("quorum").pwrite(b"2" * SECTOR_SIZE, 0)
         except nbd.Error as error:
@@ -29,9 +31,9 @@ def write_as_second_host(cluster):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings=STALL_TOLERANT_SETTINGS)
+    cluster = enter_cluster(stack, directory, settings=STALL_TOLERANT_SETTINGS)
     cluster.run("volume", "create", "quorum", "--size", "8M", "--shared", "--controller", "pair0-a")
-    holder = StockHost(cluster, "iscsi", "db1", "quorum", MAP_OPTION).connect_path(0)
+    holder = ScriptedHost(cluster, "iscsi", "db1", "quorum", MAP_OPTION).connect_path(0)
     assert holder.write_sector("1") == "ok"
     assert holder.session.execute(holder.lun, RESERVE_6).status == GOOD
     result = write_as_second_host(cluster)

@@ -8,21 +8,20 @@ sessions stayed logged in, gets no reset unit attention that would report the lo
 
 import sys
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
-
-from reproducers.fleet.move_support import GOOD, TEST_UNIT_READY, UNIT_ATTENTION
+from harness.iscsi_initiator import GOOD, TEST_UNIT_READY, UNIT_ATTENTION
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 RESERVE_6 = bytes([0x16, 0, 0, 0, 0, 0])
 RESET_CODE = 0x29
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("volume", "create", "quorum", "--size", "8M", "--shared", "--controller", "pair0-a")
     uses_nvme = "--nvme" in sys.argv and not IS_CONTROL
-    hosts = [StockHost(cluster, protocol, name, "quorum", "--allow-duplicate-writes")
+    hosts = [ScriptedHost(cluster, protocol, name, "quorum", "--allow-duplicate-writes")
              for name, protocol in (("db1", "iscsi"), ("db2", "nvme" if uses_nvme else "iscsi"))]
     holder, other = ([host.connect_path(index) for index in range(2)] for host in hosts)
     for path in holder:

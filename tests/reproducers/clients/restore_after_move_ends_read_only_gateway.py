@@ -11,8 +11,9 @@ import signal
 
 import nbd
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, run_scenario, start_cluster,
-                            start_gateway)
+from harness.client_processes import connect_nbd, start_gateway
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 
 def read_block(socket_path):
@@ -22,7 +23,7 @@ def read_block(socket_path):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records", "4M")
     cluster.run("snapshot", "create", "records@nightly")
     socket_path = directory / "records.sock"

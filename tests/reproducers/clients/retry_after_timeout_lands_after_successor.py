@@ -11,8 +11,11 @@ import contextlib
 import re
 import subprocess
 
-from client_support import (HOST_PORTS, IS_CONTROL, build_program, register_host, run_scenario,
-                            set_packet_filter, start_cluster, start_process, wait_until)
+from harness.client_processes import HOST_PORTS, build_program, start_process
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.waiting import wait_until
 
 SOURCE = r"""
 #include <pairstore/client.h>
@@ -59,7 +62,7 @@ def get_unacknowledged_bytes(port):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
     host = register_host(cluster, "db1", "records")

@@ -11,15 +11,16 @@ fail from then on.
 import signal
 import time
 
-from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
-from writer_support import LibraryProcess
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 EXPIRY_SECONDS = 3
 LOCATION_CHECK_SECONDS = 5
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"session.expiry": f"{EXPIRY_SECONDS}s"})
+    cluster = enter_cluster(stack, directory, settings={"session.expiry": f"{EXPIRY_SECONDS}s"})
     cluster.create_volume("scratch", "4M", "pair0-a")
     cluster.create_volume("archive", "4M", "pair0-a")
     cluster.create_volume("records", "4M", "pair0-b")

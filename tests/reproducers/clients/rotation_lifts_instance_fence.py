@@ -11,14 +11,17 @@ db2 attaches, writes N and exits. With --control, db2 is refused or the predeces
 import sys
 import time
 
-from client_support import IS_CONTROL, register_host, run_scenario, set_packet_filter, start_cluster
-from writer_support import LibraryProcess, isolate_processes, make_isolatable_view, read_first_byte
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import (LibraryProcess, isolate_processes, make_isolatable_view,
+                                    read_first_byte)
 
 IS_UNNAMED = "--unnamed" in sys.argv
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")

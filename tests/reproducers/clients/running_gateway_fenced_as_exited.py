@@ -1,5 +1,4 @@
-"""The other processes of a writer may write too, and a gateway replaces only a gateway of its
-machine that has exited (docs/security.md, "One writer").
+"""A gateway replaces only a gateway of its machine that has exited.
 
 Gateway 1 serves a client from a private mount namespace, as under systemd's PrivateTmp=yes or in a
 container. A plain `attach` of the same volume, without --force, then starts on another socket.
@@ -12,14 +11,16 @@ import os
 import sys
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, make_block, start_gateway
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 USES_UNLINK = "--unlink" in sys.argv
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     host = register_host(cluster, "db1", "records")
     (directory / "private").mkdir()
@@ -46,7 +47,8 @@ def run_case(stack, directory):
     if USES_UNLINK and not IS_CONTROL:
         os.unlink(socket_path)
 
-    start_gateway(stack, host, "records", directory / "2.sock")
+    refusal = host.run("attach", "records", "--socket", directory / "2.sock", expected_status=1)
+    assert "attached for writing by the gateway" in refusal.stderr
     assert gateway.poll() is None
     try:
         client.pwrite(make_block("after"), 0)

@@ -8,21 +8,23 @@ write a shared volume with the cluster file. The volume moves to the other pool.
 import time
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, make_block, run_scenario,
-                            start_cluster, start_gateway)
 
+from harness.client_processes import connect_nbd, make_block, start_gateway
 from harness.machines import make_machine, make_machine_id
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.run(
         "volume", "create", "records", "--size", "64M", "--shared", "--controller", "pair0-a"
     )
     clients = []
     for name in ("node1", "node2"):
         machine = make_machine(cluster, name, make_machine_id(name if IS_CONTROL else "template"))
-        start_gateway(stack, machine, "records", directory / f"{name}.sock")
+        start_gateway(stack, machine, "records", directory / f"{name}.sock",
+                      "--allow-duplicate-writes")
         clients.append(connect_nbd(directory / f"{name}.sock", "records"))
 
     def write_on_both_nodes(duration):

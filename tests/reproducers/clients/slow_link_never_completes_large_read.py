@@ -9,8 +9,11 @@ import subprocess
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_group_prefix, register_host, run_scenario,
-                            set_packet_filter, start_cluster, start_gateway)
+
+from harness.client_processes import connect_nbd, start_gateway
+from harness.hosts import register_host
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 
 GROUP_ID = 4001
 TOTAL_SIZE = 256 * 1024
@@ -19,7 +22,7 @@ TIMEOUT_SECONDS = 45
 
 def run_case(stack, directory):
     subprocess.run("ip link set lo mtu 1500 gso_max_segs 1", shell=True, check=True)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("records")
     set_packet_filter(f"meta skgid {GROUP_ID} ct mark set 1", "ct mark 1 meta priority set 1:1")
     host = register_host(cluster, "db1", "records").with_prefix(make_group_prefix(GROUP_ID))

@@ -12,10 +12,13 @@ import threading
 import time
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, build_program, connect_nbd, make_block,
-                            register_host, run_scenario, start_cluster, start_gateway, wait_until)
 
+from harness.client_processes import build_program, connect_nbd, make_block, start_gateway
 from harness.cluster import CONTROLLERS
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
+from harness.waiting import wait_until
 
 JOB_THREAD_COUNT = 4
 TAKEOVER_COUNT = 30
@@ -35,7 +38,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     for name in ("records", "reports"):
         cluster.create_volume(name, controller="pair0-a")
     host = register_host(cluster, "db1", "records", "reports")

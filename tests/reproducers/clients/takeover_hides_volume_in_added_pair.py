@@ -7,9 +7,10 @@ that for 10 s, also after the takeover.
 --control runs `host export` before the fault.
 """
 
-from client_support import (IS_CONTROL, register_host, run_scenario, start_cluster, start_gateway,
-                            stop_gateway)
-from writer_support import LibraryProcess
+from harness.client_processes import start_gateway, stop_gateway
+from harness.hosts import register_sharing_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import LibraryProcess
 
 OWNER, PARTNER = "pair1-a", "pair1-b"
 # With the adaptive timeouts, an idle machine's takeover can end within the lookup's 300 ms.
@@ -17,9 +18,10 @@ SETTINGS = {"detection.peer_timeout": "3s", "watchdog.hang_timeout": "3s"}
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="128M", settings=SETTINGS)
+    cluster = enter_cluster(stack, directory, pool_size="128M", settings=SETTINGS)
     cluster.create_volume("records", "4M")
-    host = register_host(cluster, "db1", "records")
+    cluster.run("volume", "share", "records")
+    host = register_sharing_host(cluster, "db1", "records")
     cluster.run_dev("add-pair")
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("volume", "move", "records", "--to", OWNER)

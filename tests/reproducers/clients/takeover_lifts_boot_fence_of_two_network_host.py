@@ -10,8 +10,8 @@ original returns, and is refused as fenced. After a planned takeover its write O
 import sys
 import time
 
-from client_support import IS_CONTROL, run_scenario, start_cluster
-from writer_support import StockHost, read_first_byte
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ScriptedHost, read_first_byte
 
 
 def connect_machine(host, number):
@@ -20,10 +20,10 @@ def connect_machine(host, number):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, settings={"giveback.automatic": "false"})
+    cluster = enter_cluster(stack, directory, settings={"giveback.automatic": "false"})
     cluster.wait_for_pools(takeover_possible=True)
     cluster.create_volume("records")
-    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    host = ScriptedHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     original = connect_machine(host, 10)
     assert original[0].write_sector("1") == "ok"
     time.sleep(1)

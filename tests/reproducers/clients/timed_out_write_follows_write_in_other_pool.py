@@ -10,9 +10,12 @@ is acknowledged. A second client reads `data` at that time, and again after the 
 import subprocess
 import time
 
-from client_support import (BLOCK_SIZE, IS_CONTROL, build_program, connect_nbd, describe_block,
-                            make_group_prefix, register_host, run_scenario, set_packet_filter,
-                            start_cluster, start_gateway, start_process)
+from harness.client_processes import (build_program, connect_nbd, describe_block, start_gateway,
+                                      start_process)
+from harness.hosts import register_host
+from harness.packet_filter import make_group_prefix, set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 GROUP_ID = 4001
 SOURCE = r"""
@@ -39,7 +42,7 @@ int main(int, char** arguments) {
 
 def run_case(stack, directory):
     program = build_program(directory, SOURCE)
-    cluster = start_cluster(stack, directory)
+    cluster = enter_cluster(stack, directory)
     cluster.create_volume("data", controller="pair0-a")
     cluster.create_volume("log", controller="pair0-a" if IS_CONTROL else "pair0-b")
     host = register_host(cluster, "db1", "data", "log")

@@ -15,8 +15,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
-from client_support import (BLOCK_SIZE, IS_CONTROL, connect_nbd, register_host, run_scenario,
-                            start_cluster, start_gateway, start_process)
+
+from harness.client_processes import connect_nbd, start_gateway, start_process
+from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.units import BLOCK_SIZE
 
 IS_SINGLE = "--single" in sys.argv
 GIB = 1 << 30
@@ -48,7 +51,7 @@ def measure_write_latency(client):
 
 
 def run_case(stack, directory):
-    cluster = start_cluster(stack, directory, pool_size="1G")
+    cluster = enter_cluster(stack, directory, pool_size="1G")
     cluster.wait_for_pools(takeover_possible=True)
     clients = {}
     for volume, host_name in (("records", "db1"), ("archive", "db2")):

@@ -11,15 +11,18 @@ import sys
 import time
 
 import nbd
-from client_support import (IS_CONTROL, connect_nbd, make_block, register_host, run_scenario,
-                            set_packet_filter, start_cluster, start_gateway, stop_gateway)
-from writer_support import ISOLATED_GROUP_ID, isolate_processes, make_isolatable_view
+
+from harness.client_processes import connect_nbd, make_block, start_gateway, stop_gateway
+from harness.hosts import register_host
+from harness.packet_filter import set_packet_filter
+from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
+from harness.volume_writers import ISOLATED_GROUP_ID, isolate_processes, make_isolatable_view
 
 
 def run_case(stack, directory):
     is_follower = "--late-follower" in sys.argv
     settings = {} if IS_CONTROL or is_follower else {"session.expiry": '"4s"'}
-    cluster = start_cluster(stack, directory, settings=settings)
+    cluster = enter_cluster(stack, directory, settings=settings)
     cluster.create_volume("records")
     db1 = register_host(cluster, "db1", "records")
     start_gateway(stack, make_isolatable_view(db1), "records", directory / "db1.sock",

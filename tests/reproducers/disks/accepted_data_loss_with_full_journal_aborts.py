@@ -12,10 +12,10 @@ aborts, also after the disks have recovered, and takes the pair's other pool wit
 import signal
 import time
 
-from equal_crc_support import IS_CONTROL, attach_volume, renew_boot_id
-from reproducers.takeover.pair_support import (
-    CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, run_script, wait_until
-)
+from harness.deployed_pair import CONTROLLERS, WATCHDOGS, Pair, attach_volume, renew_boot_id
+from harness.network import Subnet
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.waiting import poll_until
 
 # Their deletions use up the part of the journal that is reserved for deletions.
 SCRATCH_VOLUMES = [f"scratch{index}" for index in range(20)]
@@ -65,7 +65,7 @@ def main():
         pair.throttle_shelves(1)
         fill_journal(pair, handle)
         for reboot_count in range(1, 4):
-            if not wait_until(lambda: pair.get_pool()["mirror_state"] == "in_sync", 30):
+            if not poll_until(lambda: pair.get_pool()["mirror_state"] == "in_sync", 30):
                 raise SetupError(f"p0 is not in_sync: {pair.get_pool()}")
             pool = pair.get_pool()
             print(f"before reboot {reboot_count}, the journal has "

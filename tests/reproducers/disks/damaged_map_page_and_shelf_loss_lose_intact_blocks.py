@@ -7,10 +7,12 @@ empty directory. The page has one copy, so every block below it gives EIO, altho
 """
 import shutil
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, SetupError, fill_volume,
-                          replace_cell, run_script, verify_volume)
-
+from harness.attachment import Attachment, fill_blocks, verify_blocks
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.pool_disks import (list_stripe_headers, replace_cell, start_store_cluster,
+                                wait_for_next_checkpoint)
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 16 * MIB // BLOCK_SIZE
 DATA_KIND, LOCATION_PAGE_KIND = 1, 3
@@ -24,7 +26,7 @@ def find_last_row(cluster, kind):
 
     The offset is that of the row's cell in the header's column. Tag i describes cell i + 1.
     """
-    for header in reversed(cluster.list_stripe_headers()):
+    for header in reversed(list_stripe_headers(cluster)):
         for row in range((len(header.tags) + 1) // max(DATA_COLUMN_COUNTS) - 1, 0, -1):
             tags = [tag for count in DATA_COLUMN_COUNTS
                     for tag in header.tags[row * count - 1:][:count]]
@@ -34,12 +36,12 @@ def find_last_row(cluster, kind):
 
 
 def main():
-    with Cluster("256M", "64M", STALL_TOLERANT_SETTINGS) as cluster:
+    with start_store_cluster("256M", "64M", STALL_TOLERANT_SETTINGS) as cluster:
         cluster.create_volume("volume", "16M")
-        with cluster.attach("volume") as handle:
+        with Attachment(cluster, "volume") as handle:
             for _ in range(ATTEMPT_COUNT):
-                fill_volume(handle, BLOCK_COUNT)
-                cluster.wait_for_checkpoint()
+                fill_blocks(handle, BLOCK_COUNT)
+                wait_for_next_checkpoint(cluster)
                 if row := find_last_row(cluster, DATA_KIND if IS_CONTROL else LOCATION_PAGE_KIND):
                     break
             else:
@@ -53,8 +55,8 @@ def main():
         # A planned takeover empties the page cache.
         cluster.wait_for_pool(60, takeover_possible=True)
         cluster.run("takeover", "pair0-a")
-        with cluster.attach("volume", "--read-only") as handle:
-            unreadable_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT)
+        with Attachment(cluster, "volume", "--read-only") as handle:
+            unreadable_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT)
     has_bug = len(unreadable_indexes) > MAX_LOST_BLOCK_COUNT or bool(wrong_indexes)
     print(f"{'BUG' if has_bug else 'OK'}: {len(unreadable_indexes)} blocks give EIO, and "
           f"{len(wrong_indexes)} have wrong contents")

@@ -11,8 +11,12 @@ stripe in it. That is a race, so the script damages up to four segments, one aft
 import os
 import time
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, POOL, Cluster, fill_volume, replace_cell,
-                          run_script, verify_volume)
+from harness.attachment import Attachment, fill_blocks, verify_blocks
+from harness.cluster import POOL
+from harness.pool_disks import (get_disk_path, list_stripe_headers, replace_cell,
+                                start_store_cluster, wait_for_next_checkpoint)
+from harness.reproducer import IS_CONTROL, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 128 * MIB // BLOCK_SIZE
 
@@ -23,13 +27,13 @@ def read_cell(path, offset):
 
 
 def main():
-    with Cluster("1G", "64M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("1G", "64M", {"journal.sync": "true"}) as cluster:
         cluster.create_volume("volume", "128M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             first_headers = {}
-            for header in cluster.list_stripe_headers():
+            for header in list_stripe_headers(cluster):
                 if (
                     len(header.tags) == 203 and header.tags[0][0] == 1
                 ):  # A full stripe of host data.
@@ -41,7 +45,7 @@ def main():
                 # Each disk has allocated the same extents, so a row has one offset on all of them.
                 other_shelf_index = (header.shelf_index + 1) % 3
                 paths = [header.path] + [
-                    cluster.get_disk_path(other_shelf_index, disk_index)
+                    get_disk_path(cluster, other_shelf_index, disk_index)
                     for disk_index in range(1 if IS_CONTROL else 2)
                 ]
                 damage = os.urandom(BLOCK_SIZE)
@@ -52,16 +56,16 @@ def main():
                     if read_cell(path, header.offset) == damage:
                         replace_cell(path, header.offset, original)
                 time.sleep(1)
-                unreadable_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT)
+                unreadable_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT)
                 print(f"segment {header.segment_id}: {len(unreadable_indexes)} unreadable blocks")
                 if unreadable_indexes or wrong_indexes:
                     break
         if not unreadable_indexes and not wrong_indexes:
             print("OK: every block is readable after the original bytes were put back")
             return 0
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run_dev("down")
-        print("\n".join(cluster.run("check", POOL, check=False).stdout.splitlines()[:2]))
+        print("\n".join(cluster.run("check", POOL, expected_status=None).stdout.splitlines()[:2]))
         print(
             f"BUG: {len(unreadable_indexes)} blocks give EIO and {len(wrong_indexes)} have wrong"
             " contents after the original bytes of one row were put back"

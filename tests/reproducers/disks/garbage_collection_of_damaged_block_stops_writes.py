@@ -10,22 +10,25 @@ With the bug the checkpoint waits for the shelf, all writes hang, and `status` n
 import random
 import struct
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, fill_volume, make_block,
-                          replace_cell, run_script, write_ranges)
+from harness.attachment import Attachment, fill_blocks, make_versioned_block, write_ranges
+from harness.pool_disks import (list_stripe_headers, replace_cell, start_store_cluster,
+                                wait_for_next_checkpoint)
+from harness.reproducer import IS_CONTROL, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 48 * MIB // BLOCK_SIZE
 STALL_TIMEOUT = 25
 
 
 def main():
-    with Cluster("64M", "16M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("64M", "16M", {"journal.sync": "true"}) as cluster:
         cluster.create_volume("volume", "48M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             header = next(
                 header
-                for header in cluster.list_stripe_headers()
+                for header in list_stripe_headers(cluster)
                 if len(header.tags) > 100 and header.tags[0][0] == 1
             )
             # Cell 4 is below the header. Its tag is its key in the location tree.
@@ -40,7 +43,7 @@ def main():
             other_indexes = [index for index in range(BLOCK_COUNT) if index != corrupt_index]
             generator = random.Random(1)
             ranges = (
-                (index * BLOCK_SIZE, make_block(index))
+                (index * BLOCK_SIZE, make_versioned_block(index))
                 for _ in range(4)
                 for index in generator.sample(other_indexes, len(other_indexes))
             )

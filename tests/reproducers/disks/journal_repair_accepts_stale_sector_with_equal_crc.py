@@ -14,7 +14,11 @@ import re
 import struct
 import zlib
 
-from disk_support import IS_CONTROL, POOL, Cluster, SetupError, run_script
+from harness.attachment import Attachment
+from harness.cluster import POOL, SHELF_LOG_SETTINGS
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, SetupError, run_script
 
 SECTOR_SIZE = 512
 DAMAGED_COUNT = 100
@@ -50,9 +54,9 @@ def has_log_records(cluster, shelf_index):
 
 def main():
     settings = {"journal.sync": "true", "encryption.enabled": "false", "checkpoint.interval": "10s"}
-    with Cluster("64M", "16M", settings) as cluster:
+    with start_store_cluster("64M", "16M", settings | SHELF_LOG_SETTINGS) as cluster:
         cluster.create_volume("volume", "8M")
-        with cluster.attach("volume") as handle:
+        with Attachment(cluster, "volume") as handle:
             write_one_lap(handle)
             log_shelf = next(
                 f"pair0-shelf{index}" for index in range(3) if has_log_records(cluster, index)
@@ -60,8 +64,8 @@ def main():
             cluster.run_dev("kill", log_shelf)
             write_one_lap(handle)
             cluster.run_dev("start", log_shelf)
-            cluster.wait_for_redundancy()
-            cluster.wait_for_checkpoint()
+            wait_for_repair(cluster)
+            wait_for_next_checkpoint(cluster)
 
             for sector_index in range(DAMAGED_COUNT):
                 handle.pwrite(make_sector(sector_index, 2), sector_index * SECTOR_SIZE)
@@ -79,7 +83,7 @@ def main():
                     if sector != expected:
                         wrong_indexes.append(sector_index)
                         example = f"expected {expected[:32]}, got {sector[:32]}"
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
             stored_count = sum(
                 handle.pread(SECTOR_SIZE, index * SECTOR_SIZE) != make_sector(index, 2)
                 for index in range(DAMAGED_COUNT)

@@ -12,8 +12,12 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, SetupError, fill_volume,
-                          replace_cell, run_script, verify_volume, write_blocks)
+from harness.attachment import Attachment, fill_blocks, verify_blocks, write_blocks
+from harness.pool_disks import (list_stripe_headers, replace_cell, start_store_cluster,
+                                wait_for_next_checkpoint)
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 4 * MIB // BLOCK_SIZE
 BLOB_KIND = 2
@@ -21,7 +25,7 @@ NODES = ("pair0-a", "pair0-b", "pair0-shelf0", "pair0-shelf1", "pair0-shelf2")
 
 
 def main():
-    with Cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
         cluster.create_volume("volume", "4M")
         with ThreadPoolExecutor(4) as executor:
             list(
@@ -31,13 +35,13 @@ def main():
             )
         # An owner's first checkpoint writes all metadata, so the current copy is easy to find.
         cluster.run("takeover", "pair0-a")
-        cluster.wait_for_redundancy()
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        wait_for_repair(cluster)
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             header = [
                 header
-                for header in cluster.list_stripe_headers()
+                for header in list_stripe_headers(cluster)
                 if sum(tag[0] == BLOB_KIND for tag in header.tags) >= 8
             ][-1]
             # The header's column holds the first cell of each row. A row has 3 cells from feature
@@ -54,27 +58,28 @@ def main():
                 )
             for version in range(1, 4):
                 write_blocks(handle, range(16), version)
-                cluster.wait_for_checkpoint()
+                wait_for_next_checkpoint(cluster)
 
         lost_shelf = f"pair0-shelf{(header.shelf_index + 1) % 3}"
         cluster.run_dev("kill", *NODES)
         shutil.rmtree(f"{cluster.directory}/{lost_shelf}")
         os.mkdir(f"{cluster.directory}/{lost_shelf}")
-        cluster.run_dev("start", *NODES, check=False)
+        cluster.run_dev("start", *NODES, expected_status=None)
         try:
             cluster.wait_for_pool(20, state="online")
-        except SetupError:
+        except (AssertionError, TimeoutError):
             print(cluster.run("status").stdout)
             for controller in NODES[:2]:
-                result = cluster.run("takeover", controller, "--accept-data-loss", check=False)
+                result = cluster.run("takeover", controller, "--accept-data-loss",
+                                     expected_status=None)
                 print(f"`takeover {controller} --accept-data-loss` exits with {result.returncode}")
             if cluster.get_pool()["state"] != "online":
                 print(
                     "BUG: the pool stays offline after one corrupt sector and the loss of one shelf"
                 )
                 return 1
-        with cluster.attach("volume") as handle:
-            unreadable_indexes, wrong_indexes = verify_volume(
+        with Attachment(cluster, "volume") as handle:
+            unreadable_indexes, wrong_indexes = verify_blocks(
                 handle, BLOCK_COUNT, lambda index: 3 * (index < 16)
             )
     has_bug = bool(unreadable_indexes or wrong_indexes)

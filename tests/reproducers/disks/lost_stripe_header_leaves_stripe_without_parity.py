@@ -11,48 +11,54 @@ header.
 """
 import time
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, POOL, Cluster, SetupError, fill_volume,
-                          replace_cell, run_script, verify_volume, wait_until, write_blocks)
+from harness.attachment import Attachment, fill_blocks, verify_blocks, write_blocks
+from harness.cluster import POOL
+from harness.pool_disks import (list_stripe_headers, replace_cell, replace_shelf,
+                                start_store_cluster, wait_for_next_checkpoint)
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
+from harness.waiting import wait_until
 
 BLOCK_COUNT = 32 * MIB // BLOCK_SIZE
 
 
 def has_no_losses(cluster):
-    return "unreadable" not in cluster.run("loss", "list", check=False).stdout
+    return "unreadable" not in cluster.run("loss", "list", expected_status=None).stdout
 
 
 def main():
-    with Cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
         cluster.create_volume("volume", "32M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             header = next(
                 header
-                for header in cluster.list_stripe_headers()
+                for header in list_stripe_headers(cluster)
                 if len(header.tags) == 203 and header.tags[0][0] == 1
             )
             replace_cell(header.path, header.offset + (BLOCK_SIZE if IS_CONTROL else 0))
-            cluster.replace_shelf((header.shelf_index + 1) % 3)
+            replace_shelf(cluster, (header.shelf_index + 1) % 3)
 
-            rewritten_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT)
+            rewritten_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT)
             print(f"after the first replacement, {len(rewritten_indexes)} blocks are unreadable")
             write_blocks(handle, rewritten_indexes, version=1)
             wait_until(lambda: has_no_losses(cluster), "`loss list` is empty")
             cluster.run("disk", "scrub", POOL)
             time.sleep(15)  # Longer than the scrub, and than the retry of a blocked segment.
             def get_version(index): return int(index in rewritten_indexes)
-            if wrong_indexes or verify_volume(handle, BLOCK_COUNT, get_version) != ([], []):
+            if wrong_indexes or verify_blocks(handle, BLOCK_COUNT, get_version) != ([], []):
                 raise SetupError("the volume is not intact before the second replacement")
-            cluster.wait_for_redundancy()
+            wait_for_repair(cluster)
             pool = cluster.get_pool()
             print({key: pool.get(key) for key in ("degraded_bytes", "unprotected_bytes")})
             print("notes of status:", cluster.run("status").stdout.split("\n\n")[2:])
 
-            cluster.replace_shelf((header.shelf_index + 2) % 3)
+            replace_shelf(cluster, (header.shelf_index + 2) % 3)
             # A planned takeover empties the read cache.
             cluster.run("takeover", "pair0-a")
-            unreadable_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT, get_version)
+            unreadable_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT, get_version)
     has_bug = bool(unreadable_indexes or wrong_indexes)
     print(
         f"{'BUG' if has_bug else 'OK'}: {len(unreadable_indexes)} blocks give EIO and"

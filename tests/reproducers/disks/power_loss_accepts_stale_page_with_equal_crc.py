@@ -14,9 +14,12 @@ import signal
 import sys
 import time
 
-from equal_crc_support import SECTOR_SIZE, attach_volume, make_sector, read_range, renew_boot_id
-from reproducers.takeover.pair_support import (
-    CONTROLLERS, WATCHDOGS, Pair, SetupError, run_script, wait_until)
+from harness.attachment import read_range
+from harness.deployed_pair import CONTROLLERS, WATCHDOGS, Pair, attach_volume, renew_boot_id
+from harness.equal_crc import make_sector
+from harness.reproducer import SetupError, run_script
+from harness.units import SECTOR_SIZE
+from harness.waiting import poll_until
 
 PAGE_SIZE = 4096
 WRITE_SIZE = 16384
@@ -36,6 +39,7 @@ def main():
     torn_controller = "b" if "--partner" in sys.argv else "a"
     settings = ["encryption.enabled = false", "shelf.preallocate = false",
                 'checkpoint.interval = "5s"']
+    settings.append('journal.log = "shelves"')
     with Pair(settings, journal_size="8M", home_owners=["a"]) as pair:
         pair.create_pools()
         pair.run_command("volume", "create", "v", "--size", "32M", "--controller", "a")
@@ -71,7 +75,7 @@ def main():
         if data is None:
             raise SetupError(f"no reply after 30 s: {pair.get_pool()['reason']}")
         time.sleep(1)
-        wait_until(lambda: pair.get_pool()["journal_used_bytes"] <= PAGE_SIZE, 15)
+        poll_until(lambda: pair.get_pool()["journal_used_bytes"] <= PAGE_SIZE, 15)
         wrong_sectors = list_wrong_sectors(data, expected)
         stored_count = len(list_wrong_sectors(handle.pread(WRITE_SIZE, 0), expected))
         if wrong_sectors or stored_count:

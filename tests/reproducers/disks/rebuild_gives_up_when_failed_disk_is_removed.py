@@ -13,8 +13,12 @@ row and marks it valid, so `disk replace` succeeds, every disk is online and deg
 import os
 import time
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, POOL, Cluster, fill_volume, run_script,
-                          verify_volume)
+from harness.attachment import Attachment, fill_blocks, verify_blocks
+from harness.cluster import POOL
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 32 * MIB // BLOCK_SIZE
 DISK = f"pair0-shelf0/{POOL}-data0"
@@ -27,16 +31,16 @@ def list_disk_states(cluster):
 
 
 def main():
-    with Cluster(
+    with start_store_cluster(
         "256M", "32M", {"journal.sync": "true", "rebuild.bytes_per_second": "4M"}
     ) as cluster:
         cluster.create_volume("volume", "32M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             if not IS_CONTROL:
                 cluster.run("disk", "fail", DISK)
-                cluster.wait_for_checkpoint()
+                wait_for_next_checkpoint(cluster)
 
             shelf_directory = f"{cluster.directory}/pair0-shelf1"
             cluster.run_dev("kill", "pair0-shelf1")
@@ -46,16 +50,16 @@ def main():
             time.sleep(1)
             print("after the restart:", list_disk_states(cluster))
 
-            os.unlink(cluster.get_disk_path(0, 0))  # What `mv` to another file system does.
+            os.unlink(get_disk_path(cluster, 0, 0))  # What `mv` to another file system does.
             time.sleep(15)
             print("without the file:", list_disk_states(cluster))
-            result = cluster.run("disk", "replace", DISK, check=False)
+            result = cluster.run("disk", "replace", DISK, expected_status=None)
             if result.returncode != 0:
                 print(f"OK: `disk replace` is refused: {result.stderr.strip()}")
                 return 0
-            cluster.wait_for_redundancy()
+            wait_for_repair(cluster)
             print("after `disk replace`:", list_disk_states(cluster))
-            unreadable_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT)
+            unreadable_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT)
     has_bug = bool(unreadable_indexes or wrong_indexes)
     print(
         f"{'BUG' if has_bug else 'OK'}: `disk replace` succeeded without --accept-data-loss, and"

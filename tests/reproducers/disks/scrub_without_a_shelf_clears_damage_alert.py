@@ -8,8 +8,14 @@ decode, counts as completed, and resets the count of lost rows. --control leaves
 """
 import time
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, POOL, Cluster, SetupError, fill_volume,
-                          replace_cell, run_script, verify_volume, wait_until)
+from harness.attachment import Attachment, fill_blocks, verify_blocks
+from harness.cluster import POOL
+from harness.pool_disks import (get_disk_path, list_stripe_headers, replace_cell,
+                                start_store_cluster, wait_for_next_checkpoint)
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
+from harness.waiting import wait_until
 
 BLOCK_COUNT = 8 * MIB // BLOCK_SIZE
 
@@ -19,19 +25,19 @@ def has_damage_note(cluster):
 
 
 def main():
-    with Cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
         cluster.create_volume("volume", "8M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             header = next(
                 header
-                for header in cluster.list_stripe_headers()
+                for header in list_stripe_headers(cluster)
                 if len(header.tags) == 203 and header.tags[0][0] == 1
             )
             # Each disk has allocated the same extents, so a row has one offset on all of them.
             for path in [header.path] + [
-                cluster.get_disk_path((header.shelf_index + 1) % 3, disk_index)
+                get_disk_path(cluster, (header.shelf_index + 1) % 3, disk_index)
                 for disk_index in range(2)
             ]:
                 replace_cell(path, header.offset + BLOCK_SIZE)
@@ -47,9 +53,9 @@ def main():
             time.sleep(8)
             if not IS_CONTROL:
                 cluster.run_dev("start", shelf)
-            cluster.wait_for_redundancy()
+            wait_for_repair(cluster)
             is_reported = has_damage_note(cluster)
-            unreadable_indexes, _ = verify_volume(handle, BLOCK_COUNT)
+            unreadable_indexes, _ = verify_blocks(handle, BLOCK_COUNT)
     if not unreadable_indexes:
         raise SetupError("the damaged row is readable")
     print(

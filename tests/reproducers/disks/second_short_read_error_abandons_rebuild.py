@@ -10,8 +10,13 @@ errors, because its 60 s timeout began in the first. --control leaves the first 
 """
 import time
 
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, SetupError, fill_volume, run_script,
-                          verify_volume, wait_until)
+from harness.attachment import Attachment, fill_blocks, verify_blocks
+from harness.failing_data_disks import mount_failing_disks, set_disk_fault, start_rebuild
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.redundancy import wait_for_repair
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
+from harness.waiting import wait_until
 
 BLOCK_COUNT = 80 * MIB // BLOCK_SIZE
 
@@ -23,38 +28,39 @@ def main():
         "store.read_cache_size": "1M",
         "giveback.automatic": "false",
     }
-    with Cluster("256M", "32M", settings) as cluster:
-        cluster.mount_failing_disks()
+    with start_store_cluster("256M", "32M", settings) as cluster:
+        mount_failing_disks(cluster)
         cluster.create_volume("volume", "80M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
-            cluster.start_rebuild(0)
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
+            start_rebuild(cluster, 0)
             time.sleep(2)
             if not IS_CONTROL:
-                cluster.set_disk_fault(1, 0, "read", "fail")
+                set_disk_fault(cluster, 1, 0, "read", "fail")
                 time.sleep(1)
-                cluster.set_disk_fault(1, 0, "read", None)
+                set_disk_fault(cluster, 1, 0, "read", None)
             time.sleep(61)
-            cluster.set_disk_fault(1, 0, "read", "fail")
+            set_disk_fault(cluster, 1, 0, "read", "fail")
             time.sleep(3)
             cluster.run_dev("kill", "pair0-a")
-            cluster.set_disk_fault(1, 0, "read", None)
+            set_disk_fault(cluster, 1, 0, "read", None)
             cluster.run_dev("start", "pair0-a")
-            cluster.wait_for_redundancy()
+            wait_for_repair(cluster)
             print(
                 cluster.read_log("pair0-a").count("cannot be rebuilt"),
                 "steps of the rebuild were given up",
             )
-            if verify_volume(handle, BLOCK_COUNT) != ([], []):
+            if verify_blocks(handle, BLOCK_COUNT) != ([], []):
                 raise SetupError("the volume is not intact before the second replacement")
             wait_until(
-                lambda: "unreadable" not in cluster.run("loss", "list", check=False).stdout,
+                lambda: "unreadable" not in cluster.run("loss", "list",
+                                                        expected_status=None).stdout,
                 "`loss list` is empty",
             )
-            cluster.wait_for_redundancy()
-            cluster.start_rebuild(2)
-            unreadable_indexes, wrong_indexes = verify_volume(handle, BLOCK_COUNT)
+            wait_for_repair(cluster)
+            start_rebuild(cluster, 2)
+            unreadable_indexes, wrong_indexes = verify_blocks(handle, BLOCK_COUNT)
     has_bug = bool(unreadable_indexes or wrong_indexes)
     print(
         f"{'BUG' if has_bug else 'OK'}: {len(unreadable_indexes)} blocks give EIO and"

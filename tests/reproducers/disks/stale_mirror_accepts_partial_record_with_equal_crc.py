@@ -12,8 +12,13 @@ the previous lap's bytes after it for the whole record. --control uses a CRC-32 
 
 import time
 
-from equal_crc_support import SECTOR_SIZE, attach_volume, make_sector, read_range
-from reproducers.takeover.pair_support import Pair, SetupError, Subnet, run_script, wait_until
+from harness.attachment import read_range
+from harness.deployed_pair import Pair, attach_volume
+from harness.equal_crc import make_sector
+from harness.network import Subnet
+from harness.reproducer import SetupError, run_script
+from harness.units import SECTOR_SIZE
+from harness.waiting import poll_until
 
 WRITE_SIZE = 256 * 1024
 
@@ -37,6 +42,7 @@ def has_partial_record(journal, data):
 
 def main():
     settings = ["encryption.enabled = false", "shelf.preallocate = false"]
+    settings.append('journal.log = "shelves"')
     with Pair(settings, journal_size="8M", home_owners=["a"]) as pair:
         pair.create_pools()
         pair.run_command("volume", "create", "v", "--size", "32M", "--controller", "a")
@@ -45,7 +51,7 @@ def main():
         for version in range(2, 12):
             for offset in range(WRITE_SIZE, (40 + version) * WRITE_SIZE, WRITE_SIZE):
                 handle.pwrite(make_data(offset, 1), offset)
-            if not wait_until(pair.is_redundant, 60) or pair.get_pool()["current_owner"] != "a":
+            if not poll_until(pair.is_redundant, 60) or pair.get_pool()["current_owner"] != "a":
                 raise SetupError("the pool is not in_sync on a")
             expected = make_data(0, version)
             pair.throttle_shelves(32 * 1024)  # No checkpoint stores the write before the crash.
@@ -64,7 +70,7 @@ def main():
         if data is None:
             raise SetupError(f"no reply after 30 s: {pair.get_pool()['reason']}")
         time.sleep(1)
-        wait_until(lambda: pair.get_pool()["journal_used_bytes"] <= 4096, 15)
+        poll_until(lambda: pair.get_pool()["journal_used_bytes"] <= 4096, 15)
         wrong_sectors = [actual[:33] for actual, sector
                          in zip(list_sectors(data), list_sectors(expected)) if actual != sector]
         is_stored_correctly = handle.pread(WRITE_SIZE, 0) == expected

@@ -16,8 +16,12 @@ import sys
 import time
 
 import nbd
-from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, SetupError, fill_volume, make_block,
-                          run_script)
+
+from harness.attachment import Attachment, fill_blocks, make_versioned_block
+from harness.failing_data_disks import mount_failing_disks, set_disk_fault, start_rebuild
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import IS_CONTROL, SetupError, run_script
+from harness.units import BLOCK_SIZE, MIB
 
 BLOCK_COUNT = 128 * MIB // BLOCK_SIZE
 STALL_DURATION = 3
@@ -33,7 +37,7 @@ def set_stall(cluster, is_stalled):
         return
     for disk in STALLED_DISKS:
         for operation in ("read", "write", "fsync"):
-            cluster.set_disk_fault(*disk, operation, "hang" if is_stalled else None)
+            set_disk_fault(cluster, *disk, operation, "hang" if is_stalled else None)
 
 
 def read_during_stall(cluster, handle):
@@ -64,7 +68,7 @@ def read_during_stall(cluster, handle):
         except nbd.Error:
             error_times.append(round(elapsed, 2))
             continue
-        if buffer.to_bytearray() != make_block(block_index):
+        if buffer.to_bytearray() != make_versioned_block(block_index):
             raise SetupError(f"block {block_index} has wrong contents")
     return error_times
 
@@ -75,14 +79,14 @@ def main():
         "rebuild.bytes_per_second": "1M",
         "store.read_cache_size": "1M",
     }
-    with Cluster("256M", "32M", settings) as cluster:
-        cluster.mount_failing_disks()
+    with start_store_cluster("256M", "32M", settings) as cluster:
+        mount_failing_disks(cluster)
         cluster.create_volume("volume", "128M")
-        with cluster.attach("volume") as handle:
-            fill_volume(handle, BLOCK_COUNT)
-            cluster.wait_for_checkpoint()
+        with Attachment(cluster, "volume") as handle:
+            fill_blocks(handle, BLOCK_COUNT)
+            wait_for_next_checkpoint(cluster)
             if not STALLS_TWO_SHELVES:
-                cluster.start_rebuild(0)
+                start_rebuild(cluster, 0)
             for stall_count in range(1, 16):
                 time.sleep(1.5 + random.random() / 10)
                 if error_times := read_during_stall(cluster, handle):

@@ -13,18 +13,21 @@ without its identity. They succeed, and the replacement's reads and writes then 
 
 import time
 
-from iscsi_support import (GOOD, REGISTER, RESERVATION_CONFLICT, RESERVE, SECTOR_SIZE, run_script,
-                           wait_until)
+from harness.iscsi_initiator import GOOD, REGISTER, RESERVATION_CONFLICT, RESERVE, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 EXCLUSIVE_ACCESS = 3
 SECOND_IQN = "iqn.2027-01.test:db1-replacement"
 DATA = b"d" * SECTOR_SIZE
 
 
-def run_case(cluster, is_control):
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
     cluster.create_volume("data")
-    host = cluster.create_host("db1", "--iqn", SECOND_IQN)
+    host = create_iscsi_host(cluster, "db1", "--iqn", SECOND_IQN)
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     original = host.log_in(0, source_host="127.0.1.1")
@@ -35,14 +38,14 @@ def run_case(cluster, is_control):
     fences = cluster.run_json("volume", "show", "data")["fences"]
     assert fences, "the first boot is not fenced"
 
-    if is_control:
+    if IS_CONTROL:
         replacement.close()
-    original = host.log_in(0 if is_control else 1, source_host="127.0.1.1")
-    if is_control:
+    original = host.log_in(0 if IS_CONTROL else 1, source_host="127.0.1.1")
+    if IS_CONTROL:
         assert original.write(lun, 0, DATA).status == RESERVATION_CONFLICT
     registration = original.change_reservation(lun, REGISTER, 0, 1)
     reservation = original.change_reservation(lun, RESERVE, 1, 0, EXCLUSIVE_ACCESS)
-    if is_control:
+    if IS_CONTROL:
         original.close()
         time.sleep(0.5)
         replacement = host.log_in(0, source_host="127.0.2.1", iqn=SECOND_IQN)
@@ -55,4 +58,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -13,32 +13,35 @@ which loses its mappings and its sessions.
 import re
 import threading
 
-from iscsi_support import GOOD, SECTOR_SIZE, run_script
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 CONTROLLERS = ("pair0-a", "pair0-b")
 STALL_SECONDS = 2
 
 
-def run_case(cluster, is_control):
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
     cluster.run_dev("down")
     path = cluster.directory / "cluster.toml"
     path.write_text(re.sub(r"\[\[(managers|etcd)\]\]\n(\w.*\n)*", "", path.read_text()))
     cluster.run_dev("up")
     for controller in CONTROLLERS:
         cluster.run("giveback", controller)
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     cluster.create_volume("data")
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     assert host.log_in(0).write(lun, 0, bytes(SECTOR_SIZE)).status == GOOD
 
     def run_during_stall(*arguments):
-        if not is_control:
+        if not IS_CONTROL:
             cluster.run_dev("pause", *CONTROLLERS)
         timer = threading.Timer(STALL_SECONDS, cluster.run_dev, ("resume", *CONTROLLERS))
         timer.start()
-        result = cluster.run(*arguments, check=False)
+        result = cluster.run(*arguments, expected_status=None)
         timer.join()
         cluster.wait_for_pool(takeover_possible=True)
         print(f"{arguments[:3]}: status {result.returncode}: {(result.stdout + result.stderr)!r}")
@@ -62,4 +65,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -25,16 +25,16 @@ import time
 import traceback
 from pathlib import Path
 
-import iscsi_support
-from iscsi_support import GOOD, SECTOR_SIZE, TEST_UNIT_READY, make_block_cdb
-
 from faults.isolated_pair import HOST, MACHINES, OWNER, PARTNER, IsolatedPair
-from faults.network import Network, Subnet
 from harness.cluster import SHELVES, Cluster
 from harness.guest import Guest
 from harness.guest_packages import unpack_packages
 from harness.iscsi_host import GUEST_PACKAGES, MULTIPATH_DIRECTORY, LinuxIscsiHost
+from harness.iscsi_initiator import GOOD, TEST_UNIT_READY, create_iscsi_host, make_block_cdb
+from harness.network import Network, Subnet
 from harness.stock_host import TESTS_DIRECTORY
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 MAX_PAUSE_SECONDS = 15
 OBSERVATION_SECONDS = int(os.environ.get("OBSERVATION_SECONDS", 40))
@@ -48,9 +48,9 @@ def isolate_owner(pair, is_control):
 def measure_scripted_pause(pair, is_control):
     namespace_file = os.open(f"/proc/{pair.network.machines[HOST].pid}/ns/net", os.O_RDONLY)
     assert ctypes.CDLL(None).setns(namespace_file, 0) == 0
-    cluster = iscsi_support.Cluster(pair.cluster.directory)
+    cluster = Cluster(pair.cluster.directory)
     cluster.create_volume("data")
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     first_path, second_path = host.log_in(0), host.log_in(1)
@@ -60,7 +60,7 @@ def measure_scripted_pause(pair, is_control):
     isolate_owner(pair, is_control)
     start_time = time.monotonic()
     write = first_path.submit(lun, make_block_cdb(0x8A, 0, 1), data)
-    iscsi_support.wait_until(
+    wait_until(
         lambda: second_path.execute(lun, TEST_UNIT_READY).status == GOOD,
         "the partner serves the pool",
     )
@@ -102,10 +102,9 @@ def measure_linux_pause(pair, is_control):
 
 
 def run_case(directory, is_control):
-    binary = Path(os.environ.get("PAIRSTORE_BINARY", "build/pairstore")).resolve()
     with (
         contextlib.closing(Network(MACHINES)) as network,
-        Cluster(directory, binary=binary) as cluster,
+        Cluster(directory) as cluster,
     ):
         pair = IsolatedPair(cluster, network, ["giveback.automatic = false"])
         cluster.config_path.write_text(

@@ -17,22 +17,27 @@ import concurrent.futures
 import threading
 import time
 
-from iscsi_support import GOOD, SECTOR_SIZE, TEST_UNIT_READY, make_block_cdb, run_script
+from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.iscsi_initiator import GOOD, TEST_UNIT_READY, create_iscsi_host, make_block_cdb
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 QUEUE_DEPTH = 48
 LOAD_SECONDS = 25
 MAX_LATENCY_SECONDS = 2
 
 
-def run_case(cluster, is_control):
-    cluster.start(settings={"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"})
-    database, backup = cluster.create_host("database"), cluster.create_host("backup")
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M",
+                             settings=STALL_TOLERANT_SETTINGS))
+    database, backup = create_iscsi_host(cluster, "database"), create_iscsi_host(cluster, "backup")
     for host in (database, backup):
         cluster.create_volume(host.name)
         cluster.run("volume", "map", host.name, host.name)
         lun = host.find_lun(host.name)
     cluster.run("volume", "limit", "backup", "--bandwidth", "20M")
-    read_size = 256 << 10 if is_control else 4 << 20
+    read_size = 256 << 10 if IS_CONTROL else 4 << 20
     counts = collections.Counter()
 
     def send_reads():
@@ -70,4 +75,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

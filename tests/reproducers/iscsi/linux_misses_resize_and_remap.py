@@ -12,7 +12,6 @@ one. 90-pairstore.rules ignores the MODE PARAMETERS CHANGED attention, so every 
 --control maps the volume read-write from the start.
 """
 
-import os
 import sys
 import tempfile
 import time
@@ -62,12 +61,11 @@ def check_remap(host, is_control):
 
 
 def main():
-    binary = Path(os.environ.get("PAIRSTORE_BINARY", "build/pairstore")).resolve()
     check_case = check_remap if "--remap" in sys.argv else check_resize
     try:
         with (
             tempfile.TemporaryDirectory() as name,
-            start_iscsi_host(Cluster(Path(name) / "cluster", binary=binary), Path(name)) as host,
+            start_iscsi_host(Cluster(Path(name) / "cluster"), Path(name)) as host,
         ):
             is_bug, summary = check_case(host, "--control" in sys.argv)
     except Exception as error:

@@ -18,15 +18,18 @@ with its ISID, as open-iscsi does without removing its devices.
 import sys
 import time
 
-from iscsi_support import GOOD, SECTOR_SIZE, run_script
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 STALE_DATA = b"s" * SECTOR_SIZE
 
 
-def run_case(cluster, is_control):
+def run_case(stack, directory):
     is_partner_down = "--partner-down" in sys.argv
-    cluster.start()
-    host = cluster.create_host("db1")
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    host = create_iscsi_host(cluster, "db1")
     for name in ("former", "successor", "source"):
         cluster.create_volume(name)
     cluster.run("snapshot", "create", "source@nightly")
@@ -43,7 +46,7 @@ def run_case(cluster, is_control):
         cluster.run_dev("cut-link", "pair0")
     cluster.wait_for_pool(mirror_state="stale")
     time.sleep(2)
-    if not is_control:
+    if not IS_CONTROL:
         owner_session.log_out()
         time.sleep(1)
         owner_session = host.log_in(0, isid=3)
@@ -74,4 +77,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -8,16 +8,19 @@ Case: a host with a name of 40 characters and a Debian IQN registers 100 initiat
 """
 
 import tomllib
-from iscsi_support import GOOD, REGISTER, Host, run_script
+
+from harness.iscsi_initiator import GOOD, REGISTER, Host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
 
 IQN = "iqn.1993-08.org.debian:01:0123456789ab"
 PROMISED_COUNT = 100
 
 
-def run_case(cluster, is_control):
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
     cluster.create_volume("data")
-    name = "db1" if is_control else "pharmacy-records-database-cluster-node01"
+    name = "db1" if IS_CONTROL else "pharmacy-records-database-cluster-node01"
     path = cluster.directory / "host.toml"
     cluster.run("host", "create", name, "--iqn", IQN, "--output", path)
     cluster.run("volume", "map", "data", name)
@@ -35,4 +38,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -15,8 +15,10 @@ software registers before it writes.
 import sys
 import time
 
-from iscsi_support import (GOOD, PREEMPT_AND_ABORT, REGISTER_AND_IGNORE, RESERVE, SECTOR_SIZE,
-                           run_script)
+from harness.iscsi_initiator import (GOOD, PREEMPT_AND_ABORT, REGISTER_AND_IGNORE, RESERVE,
+                                     create_iscsi_host)
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 REGISTRANTS_ONLY = 5
 FORMER_KEY, NEW_KEY = 1, 2
@@ -24,10 +26,11 @@ OBSERVATION_SECONDS = 25
 DATA = b"d" * SECTOR_SIZE
 
 
-def run_case(cluster, is_control):
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
     cluster.create_volume("data")
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     session = host.log_in(0, source_host="127.0.0.2")
@@ -39,7 +42,7 @@ def run_case(cluster, is_control):
         host.iqn += "-replacement"
         cluster.run("host", "set-iqn", "db1", "--iqn", host.iqn)
 
-    session = host.log_in(0, isid=7, source_host="127.0.0.2" if is_control else "127.0.0.3")
+    session = host.log_in(0, isid=7, source_host="127.0.0.2" if IS_CONTROL else "127.0.0.3")
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         registration = session.change_reservation(lun, REGISTER_AND_IGNORE, 0, NEW_KEY)
@@ -59,4 +62,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

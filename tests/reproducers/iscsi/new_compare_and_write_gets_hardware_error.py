@@ -13,7 +13,10 @@ again. Every attempt gets HARDWARE ERROR for as long as db2 holds it.
 import struct
 import sys
 
-from iscsi_support import GOOD, SECTOR_SIZE, run_script, wait_until
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 COMPARE_AND_WRITE_CDB = struct.pack(">BBQ3xBH", 0x89, 0, 0, 1, 0)
 MISCOMPARE = 0xE
@@ -24,22 +27,23 @@ def swap_sector(session, lun, expected_value, new_value):
     return session.execute(lun, COMPARE_AND_WRITE_CDB, data)
 
 
-def run_case(cluster, is_control):
-    cluster.start()
-    cluster.create_volume("data", "--shared")
-    first_host, second_host = cluster.create_host("db1"), cluster.create_host("db2")
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    cluster.create_volume("data", options=["--shared"])
+    first_host, second_host = create_iscsi_host(cluster, "db1"), create_iscsi_host(cluster, "db2")
     for host in (first_host, second_host):
         cluster.run("volume", "map", "data", host.name, "--allow-duplicate-writes")
         lun = host.find_lun("data")
     sessions = [first_host.log_in(0), first_host.log_in(1)]
     assert swap_sector(sessions[0], lun, b"\0", b"1").status == GOOD
-    if "--lost-connection" in sys.argv and not is_control:
+    if "--lost-connection" in sys.argv and not IS_CONTROL:
         sessions[0].close()
         sessions[0] = first_host.log_in(0)
     # On the same session, its ExpStatSN acknowledges that status.
     assert sessions[0].read(lun, 0).status == GOOD
     assert swap_sector(second_host.log_in(0), lun, b"1", b"2").status == GOOD
-    has_takeover = not is_control and "--lost-connection" not in sys.argv
+    has_takeover = not IS_CONTROL and "--lost-connection" not in sys.argv
     if has_takeover:
         cluster.run("takeover", "pair0-a", "--ignore-host-paths")
     session = sessions[1 if has_takeover else 0]
@@ -51,4 +55,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -12,15 +12,18 @@ on the other session for a retry.
 
 import collections
 
-from iscsi_support import GOOD, SECTOR_SIZE, run_script
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 WRITE_COUNT = 200
 
 
-def run_case(cluster, is_control):
-    cluster.start()
-    cluster.create_volume("data", "--shared")
-    first_host, second_host = cluster.create_host("db1"), cluster.create_host("db2")
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    cluster.create_volume("data", options=["--shared"])
+    first_host, second_host = create_iscsi_host(cluster, "db1"), create_iscsi_host(cluster, "db2")
     for host in (first_host, second_host):
         cluster.run("volume", "map", "data", host.name, "--allow-duplicate-writes")
         lun = host.find_lun("data")
@@ -28,7 +31,7 @@ def run_case(cluster, is_control):
     other_session = second_host.log_in(0)
     error_counts = collections.Counter()
     for index in range(WRITE_COUNT):
-        response = sessions[0 if is_control else index % 2].write(lun, 0, b"A" * SECTOR_SIZE)
+        response = sessions[0 if IS_CONTROL else index % 2].write(lun, 0, b"A" * SECTOR_SIZE)
         if response.status != GOOD and not response.is_retryable():
             error_counts[repr(response)] += 1
         assert other_session.write(lun, 0, b"B" * SECTOR_SIZE).status == GOOD
@@ -38,4 +41,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -13,17 +13,19 @@ the host sends to its stale device lands in 'successor'.
 
 import time
 
-from iscsi_support import GOOD, SECTOR_SIZE, run_script
-
+from harness.iscsi_initiator import GOOD, create_iscsi_host
 from harness.nvme_initiator import wait_for_path
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 HOST_NQN = "nqn.2027-01.test:db1"
 STALE_DATA = b"s" * SECTOR_SIZE
 
 
-def run_case(cluster, is_control):
-    cluster.start()
-    host = cluster.create_host("db1", "--nqn", HOST_NQN, "--allow-nqn-alone")
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    host = create_iscsi_host(cluster, "db1", "--nqn", HOST_NQN, "--allow-nqn-alone")
     for name in ("former", "successor", "source"):
         cluster.create_volume(name)
     cluster.run("snapshot", "create", "source@nightly")
@@ -32,7 +34,7 @@ def run_case(cluster, is_control):
     subsystem = cluster.run_json("nvme", "list")["subsystems"][0]
     nvme_paths = [
         wait_for_path(address, subsystem["nqn"], HOST_NQN)
-        for address in ([] if is_control else subsystem["addresses"])
+        for address in ([] if IS_CONTROL else subsystem["addresses"])
     ]
     sessions = [host.log_in(0), host.log_in(1)]
     assert sessions[0].write(former_lun, 0, b"f" * SECTOR_SIZE).status == GOOD
@@ -61,4 +63,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

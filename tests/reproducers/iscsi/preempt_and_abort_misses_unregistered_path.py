@@ -15,18 +15,22 @@ the excluded writes. --control keeps the ISID and sends PREEMPT AND ABORT.
 
 import sys
 
-from iscsi_support import (GOOD, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE,
-                           RESERVATION_CONFLICT, RESERVE, SECTOR_SIZE, make_block_cdb, run_script,
-                           wait_until)
+from harness.iscsi_initiator import (GOOD, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE,
+                                     RESERVATION_CONFLICT, RESERVE, create_iscsi_host,
+                                     make_block_cdb)
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 RESERVATION_TYPE = 5
 
 
-def run_case(cluster, is_control):
-    is_plain = "--plain-preempt" in sys.argv and not is_control
-    cluster.start()
-    cluster.create_volume("data", "--shared")
-    loser, winner = cluster.create_host("db1"), cluster.create_host("db2")
+def run_case(stack, directory):
+    is_plain = "--plain-preempt" in sys.argv and not IS_CONTROL
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    cluster.create_volume("data", options=["--shared"])
+    loser, winner = create_iscsi_host(cluster, "db1"), create_iscsi_host(cluster, "db2")
     for host in (loser, winner):
         cluster.run("volume", "map", "data", host.name, "--allow-duplicate-writes")
         lun = host.find_lun("data")
@@ -35,7 +39,7 @@ def run_case(cluster, is_control):
         assert session.change_reservation(lun, REGISTER, 0, key).status == GOOD
     assert loser_session.change_reservation(lun, RESERVE, 1, 0, RESERVATION_TYPE).status == GOOD
     loser_session.log_out()
-    loser_session = loser.log_in(0, isid=None if is_control or is_plain else 3, first_burst_size=0)
+    loser_session = loser.log_in(0, isid=None if IS_CONTROL or is_plain else 3, first_burst_size=0)
     assert loser_session.write(lun, 0, b"0" * SECTOR_SIZE).status == GOOD
 
     loser_session.answers_r2ts = False
@@ -62,4 +66,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -13,21 +13,23 @@ That move stays refused, because the host may be reconnecting to the partner.
 import sys
 import time
 
-from iscsi_support import GOOD, run_script
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
 
 OBSERVATION_SECONDS = 20
 
 
-def run_case(cluster, is_control):
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
     cluster.create_volume("data", size="4M")
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     sessions = [host.log_in(0), host.log_in(1)]
     assert sessions[0].read(lun, 0).status == GOOD
     time.sleep(2)
-    if is_control:
+    if IS_CONTROL:
         for session in sessions:
             session.log_out()
         time.sleep(2)
@@ -38,7 +40,7 @@ def run_case(cluster, is_control):
     else:
         cluster.run("host", "delete", "db1")
         (cluster.directory / "db1.toml").unlink()
-        host = cluster.create_host("db1")
+        host = create_iscsi_host(cluster, "db1")
         cluster.run("volume", "map", "data", "db1")
         lun = host.find_lun("data")
     session = host.log_in(0)
@@ -49,7 +51,8 @@ def run_case(cluster, is_control):
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         time.sleep(1)
-        result = cluster.run("volume", "move", "data", "--to", "pair0-b-pool0", check=False)
+        result = cluster.run("volume", "move", "data", "--to", "pair0-b-pool0",
+                             expected_status=None)
         if result.returncode == 0:
             print("OK: the volume has moved")
             return 0
@@ -58,4 +61,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

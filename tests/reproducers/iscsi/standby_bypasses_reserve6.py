@@ -9,23 +9,26 @@ then fail, db1 cannot release its RESERVE(6), and that still excludes db2, so no
 --control sends db2's commands to the owner.
 """
 
-from iscsi_support import GOOD, REGISTER, RESERVE, SECTOR_SIZE, run_script
+from harness.iscsi_initiator import GOOD, REGISTER, RESERVE, create_iscsi_host
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
 
 RESERVE_6, RELEASE_6 = bytes([0x16, 0, 0, 0, 0, 0]), bytes([0x17, 0, 0, 0, 0, 0])
 EXCLUSIVE_ACCESS = 3
 DATA = b"d" * SECTOR_SIZE
 
 
-def run_case(cluster, is_control):
-    cluster.start()
-    cluster.create_volume("data", "--shared")
-    holder, other = cluster.create_host("db1"), cluster.create_host("db2")
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="512M", journal_size="32M"))
+    cluster.create_volume("data", options=["--shared"])
+    holder, other = create_iscsi_host(cluster, "db1"), create_iscsi_host(cluster, "db2")
     for host in (holder, other):
         cluster.run("volume", "map", "data", host.name, "--allow-duplicate-writes")
         lun = host.find_lun("data")
     holder_session, other_sessions = holder.log_in(0), [other.log_in(0), other.log_in(1)]
     assert holder_session.execute(lun, RESERVE_6).status == GOOD
-    sender = other_sessions[0 if is_control else 1]
+    sender = other_sessions[0 if IS_CONTROL else 1]
     registration = sender.change_reservation(lun, REGISTER, 0, 2)
     reservation = sender.change_reservation(lun, RESERVE, 2, 0, EXCLUSIVE_ACCESS)
     write = holder_session.write(lun, 0, DATA)
@@ -40,4 +43,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -26,12 +26,12 @@ import threading
 import traceback
 from pathlib import Path
 
-import iscsi_support
-from iscsi_support import GOOD, SECTOR_SIZE
-
 from faults.isolated_pair import HOST, MACHINES, OPERATOR, OWNER, PARTNER, IsolatedPair
-from faults.network import Network, Subnet
 from harness.cluster import SHELVES, Cluster
+from harness.iscsi_initiator import GOOD, create_iscsi_host
+from harness.network import Network, Subnet
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 MAX_ROUND_COUNT = 12
 VOLUME_COUNT = 80
@@ -70,7 +70,7 @@ def scan_luns(session):
 
 def map_volumes_through_fault(pair, cluster, is_control):
     """Return a description of the misdirected write, or None."""
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     for number in range(VOLUME_COUNT):
         cluster.create_volume(f"volume{number}", size="1M")
     cluster.run("volume", "map", "volume0", host.name)
@@ -104,9 +104,9 @@ def map_volumes_through_fault(pair, cluster, is_control):
         devices = scan_luns(owner_session)
     except ConnectionError:  # The former owner has closed the session in place of an answer.
         devices = {}
-    iscsi_support.wait_until(
+    wait_until(
         lambda: cluster.run(
-            "volume", "map", f"volume{VOLUME_COUNT - 1}", host.name, check=False
+            "volume", "map", f"volume{VOLUME_COUNT - 1}", host.name, expected_status=None
         ).returncode
         == 0,
         "the next mapping succeeds",
@@ -118,7 +118,7 @@ def map_volumes_through_fault(pair, cluster, is_control):
         return None
 
     pair.network.heal()
-    iscsi_support.wait_until(
+    wait_until(
         lambda: owner_session.is_closed, "the former owner has stopped serving"
     )
     recovered_session = host.log_in(0, timeout=90)
@@ -135,10 +135,9 @@ def map_volumes_through_fault(pair, cluster, is_control):
 
 
 def run_round(directory, is_control):
-    binary = Path(os.environ.get("PAIRSTORE_BINARY", "build/pairstore")).resolve()
     with (
         contextlib.closing(PartitionedNetwork(MACHINES)) as network,
-        Cluster(directory, binary=binary) as nodes,
+        Cluster(directory) as nodes,
     ):
         pair = IsolatedPair(nodes, network, ["giveback.automatic = false"])
         nodes.config_path.write_text(
@@ -152,7 +151,7 @@ def run_round(directory, is_control):
         pair.return_pools_home()
         namespace_file = os.open(f"/proc/{network.machines[HOST].pid}/ns/net", os.O_RDONLY)
         assert ctypes.CDLL(None).setns(namespace_file, 0) == 0
-        return map_volumes_through_fault(pair, iscsi_support.Cluster(directory), is_control)
+        return map_volumes_through_fault(pair, Cluster(directory), is_control)
 
 
 def main():

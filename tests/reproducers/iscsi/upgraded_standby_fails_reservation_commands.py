@@ -8,27 +8,28 @@ upgrade. A host sends REGISTER to the standby, as mpathpersist and fence_scsi do
 standby adds peer_address to the relayed command, the owner refuses that unknown field, and the host
 gets ILLEGAL REQUEST, which it does not retry.
 
---control restarts the partner with b565d36.
+The script now upgrades from the previous release.
+--control restarts the partner with the previous release.
 """
 
-from iscsi_support import GOOD, REGISTER_AND_IGNORE, run_script
-
-from harness.releases import THIRD_RELEASE, build_release
+from harness.cluster import BINARY
+from harness.iscsi_initiator import GOOD, REGISTER_AND_IGNORE, create_iscsi_host
+from harness.releases import build_release
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
 
 PARTNER_NODES = ("pair0-b-watchdog", "pair0-b")
 
 
-def run_case(cluster, is_control):
-    current_binary = cluster.binary
-    cluster.binary = str(build_release(THIRD_RELEASE) / "pairstore")
-    cluster.start()
+def run_case(stack, directory):
+    cluster = stack.enter_context(start_manual_cluster(
+        directory=directory, binary=build_release() / "pairstore"))
     cluster.create_volume("data")
-    host = cluster.create_host("db1")
+    host = create_iscsi_host(cluster, "db1")
     cluster.run("volume", "map", "data", "db1")
     lun = host.find_lun("data")
     cluster.run_dev("kill", *PARTNER_NODES)
-    if not is_control:
-        cluster.binary = current_binary
+    if not IS_CONTROL:
+        cluster.binary = BINARY
     cluster.run_dev("start", *reversed(PARTNER_NODES))
     sessions = [host.log_in(0), host.log_in(1)]
     cluster.wait_for_pool(current_owner="pair0-a", mirror_state="in_sync", takeover_possible=True)
@@ -43,4 +44,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

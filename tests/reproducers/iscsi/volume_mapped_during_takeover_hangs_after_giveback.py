@@ -47,10 +47,9 @@ def count_writes(guest, name):
 
 
 def run_case(directory, is_control):
-    binary = Path(os.environ.get("PAIRSTORE_BINARY", "build/pairstore")).resolve()
     kernel = LINUX_6_12 if "--linux-6.12" in sys.argv else LINUX_6_1
     with start_iscsi_host(
-        Cluster(directory / "cluster", binary=binary), directory, kernel, SETTINGS
+        Cluster(directory / "cluster"), directory, kernel, SETTINGS
     ) as host:
         cluster, guest = host.cluster, host.guest
         host.create_volume("first")

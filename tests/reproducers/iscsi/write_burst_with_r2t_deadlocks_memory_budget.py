@@ -20,7 +20,11 @@ import os
 import threading
 import time
 
-from iscsi_support import GOOD, SECTOR_SIZE, TEST_UNIT_READY, make_block_cdb, run_script, wait_until
+from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.iscsi_initiator import GOOD, TEST_UNIT_READY, create_iscsi_host, make_block_cdb
+from harness.reproducer import IS_CONTROL, run_scenario, start_manual_cluster
+from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 HOST_COUNT = int(os.environ.get("HOST_COUNT", 200))
 QUEUE_DEPTH = int(os.environ.get("QUEUE_DEPTH", 64))
@@ -30,18 +34,16 @@ RELOGIN_DELAY_SECONDS = 2
 MAX_PAUSE_SECONDS = 15
 
 
-def run_case(cluster, is_control):
-    cluster.start(
-        pool_size="1G",
-        journal_size="256M",
-        settings={"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"},
-    )
-    first_burst_size = WRITE_SIZE if is_control else 65536
+def run_case(stack, directory):
+    cluster = stack.enter_context(
+        start_manual_cluster(directory=directory, pool_size="1G", journal_size="256M",
+                             settings=STALL_TOLERANT_SETTINGS))
+    first_burst_size = WRITE_SIZE if IS_CONTROL else 65536
     data = os.urandom(WRITE_SIZE)
     cdb = make_block_cdb(0x8A, 0, WRITE_SIZE // SECTOR_SIZE)
 
     def create_host(index):
-        host = cluster.create_host(f"host{index}")
+        host = create_iscsi_host(cluster, f"host{index}")
         cluster.create_volume(f"volume{index}", size="1M")
         cluster.run("volume", "map", f"volume{index}", host.name)
         lun = host.find_lun(f"volume{index}")
@@ -101,4 +103,4 @@ def run_case(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_case)
+    run_scenario(run_case)

@@ -8,13 +8,14 @@ source's copy lacks those writes.
 """
 
 import nbd
-from control_plane_support import (IS_CONTROL, MIB, delete_pair_from_cluster_file, run_script,
-                                   start_cluster)
 
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.moves import start_move_and_wait_for_commit
+from harness.pairs import delete_pair_from_cluster_file
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 # The copy takes about 7 s, in which start_move_and_wait_for_commit() must limit the checkpoints.
 VOLUME_SIZE = 3 * MIB
@@ -34,7 +35,8 @@ def run_case():
                 if not IS_CONTROL:
                     delete_pair_from_cluster_file(cluster, "pair1")
                 cluster.run_dev("start", "manager")
-                result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout",
+                result = cluster.run("move", "cancel", "data", "--accept-data-loss",
+                                     "--destination-stopped", "--timeout",
                                      "3s", expected_status=None)
                 if result.returncode != 0:
                     return False, f"the command is refused: {result.stderr.strip()}"

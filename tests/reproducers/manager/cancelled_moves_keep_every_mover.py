@@ -10,9 +10,8 @@ starts.
 
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.moves import limit_checkpoints, list_moves
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 WAIT_SECONDS = 45

@@ -9,8 +9,8 @@ they invalidate each other, in a loop without a deadline.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.api import ApiClient
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 HOST_COUNT = 800
 TIMEOUT_SECONDS = 2

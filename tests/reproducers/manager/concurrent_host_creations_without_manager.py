@@ -9,7 +9,7 @@ Several exit with 0 and write a host file, and all of those files but one are in
 import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 COMMAND_COUNT = 6
 ROUND_COUNT = 40

@@ -6,9 +6,8 @@ Both controllers of the only pair are down. The web console starts with GET /v1/
 --control keeps one controller running.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.api import ApiClient, get_address, send_http_request
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -18,10 +18,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from cluster.etcd import read_prefix, write_keys
 from harness.api import ApiClient
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 CHANGE_COUNT = int(os.environ.get("CHANGE_COUNT", 20_000 if IS_CONTROL else 432_000))
 THREAD_COUNT = 16

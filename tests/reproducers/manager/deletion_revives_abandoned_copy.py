@@ -11,11 +11,11 @@ the next `attach data` serves the abandoned one without an error.
 
 import sys
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.journal_loss import stop_controllers
-from harness.moves import (
-    VOLUME_SIZE, limit_checkpoints, overwrite_volume, start_move_and_wait_for_commit)
+from harness.moves import (VOLUME_SIZE, limit_checkpoints, overwrite_volume,
+                           start_move_and_wait_for_commit)
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 IS_DELETED_FIRST = "--delete-first" in sys.argv
 
@@ -28,7 +28,7 @@ def run_case():
         abandoned_data = contents["data"]
         start_move_and_wait_for_commit(cluster, "pair1")
         stop_controllers(cluster, "pair1")
-        cluster.run("move", "cancel", "data", "--accept-data-loss")
+        cluster.run("move", "cancel", "data", "--accept-data-loss", "--destination-stopped")
         overwrite_volume(cluster, contents)
         if IS_DELETED_FIRST and not IS_CONTROL:
             cluster.run("volume", "delete", "data")

@@ -8,8 +8,9 @@ volume. The drain of a volume with 32 MiB chooses the first pool every time, and
 
 import os
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 
 def run_case():

@@ -7,8 +7,8 @@ the volume of pair1 to pair2, leaves that of pair0 where it is, and exits with 0
 --control gives the new volume another name.
 """
 
-from control_plane_support import (IS_CONTROL, delete_pair_from_cluster_file, list_pair_nodes,
-                                   run_script, start_cluster)
+from harness.pairs import delete_pair_from_cluster_file, list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def get_volume_pool(cluster, name):

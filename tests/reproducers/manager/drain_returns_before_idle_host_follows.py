@@ -10,10 +10,11 @@ when the drain's wait ends. Its next request never completes.
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
 
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 READ_TIMEOUT_SECONDS = 30
 

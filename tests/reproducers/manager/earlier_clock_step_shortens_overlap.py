@@ -14,8 +14,8 @@ from pathlib import Path
 
 import nbd
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 CLOCK_OFFSET_SECONDS = 3595
 

@@ -7,9 +7,8 @@ One of three members is stopped, its directory is emptied, and `pairstore etcd N
 
 import shutil
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-from etcd_members_support import start_etcd_members
-
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 

@@ -10,9 +10,8 @@ directory has the removed ID. Once one more member stops, the managers refuse ev
 
 import shutil
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-from etcd_members_support import start_etcd_members
-
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 MEMBER = "etcd2"

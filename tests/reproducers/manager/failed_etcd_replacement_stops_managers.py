@@ -10,12 +10,11 @@ also after the stopped one has returned.
 
 import shutil
 
-import etcd_members_support
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
-etcd_members_support.MEMBERS = ("etcd", "etcd1", "etcd2", "etcd3", "etcd4")
+MEMBERS = ("etcd", "etcd1", "etcd2", "etcd3", "etcd4")
 
 
 def count_starts(cluster, name):
@@ -30,7 +29,7 @@ def restart_member(cluster, members, name):
 
 
 def run_case():
-    with start_cluster() as cluster, etcd_members_support.start_etcd_members(cluster) as members:
+    with start_cluster() as cluster, start_etcd_members(cluster, MEMBERS) as members:
         for name in ("etcd3", "etcd4"):
             wait_until(lambda: count_starts(cluster, name), f"{name} serves")
             members.kill_member(name)

@@ -10,13 +10,13 @@ import dataclasses
 
 import nbd
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.journal_loss import stop_controllers
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():
-    with start_cluster(2) as cluster:
+    with start_cluster(pair_count=2) as cluster:
         old_path, new_path = cluster.directory / "old.toml", cluster.directory / "new.toml"
         cluster.run("host", "create", "db1", "--output", old_path)
         cluster.run("volume", "map", cluster.create_volume("records"), "db1")

@@ -8,34 +8,25 @@ has no parity.
 --control runs `disk grow` after the upgrade.
 """
 
-import dataclasses
-import tempfile
-from pathlib import Path
-
-from control_plane_support import BINARY, IS_CONTROL, run_script
-
-from end_to_end import test_parity_reserve
-from end_to_end.test_parity_reserve import create_pools, overwrite_randomly
-from harness.cluster import SHELVES, Cluster
+from end_to_end.test_parity_reserve import fill_pool, overwrite_randomly
+from harness.cluster import SHELVES
 from harness.redundancy import wait_for_redundancy
-from harness.releases import build_release
+from harness.releases import FIRST_RELEASE
+from harness.reproducer import IS_CONTROL, make_cluster, run_script
+from harness.stored_clusters import load_cluster
 
-test_parity_reserve.CAPACITY_MIB = 32
+CAPACITY_MIB = 32
 
 
 def run_case():
-    with (tempfile.TemporaryDirectory(prefix="pairstore-") as directory,
-          Cluster(Path(directory) / "cluster", binary=BINARY) as cluster):
-        released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-        create_pools(released, disks_per_shelf=1)
-        overwrite_randomly(released, seed=1)
-        released.stop()
+    with make_cluster() as cluster:
+        load_cluster(cluster, FIRST_RELEASE, fill_pool, 1, CAPACITY_MIB)
         cluster.run_dev("up")
         wait_for_redundancy(cluster)
         if IS_CONTROL:
             cluster.run("disk", "grow")
         cluster.run_dev("kill", SHELVES[1])
-        _, unprotected_bytes = overwrite_randomly(cluster, seed=2)
+        _, unprotected_bytes = overwrite_randomly(cluster, 2, CAPACITY_MIB)
         return unprotected_bytes > 0, f"up to {unprotected_bytes} bytes had no parity"
 
 

@@ -10,10 +10,11 @@ import os
 import threading
 import time
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.journal_loss import stop_controllers
 from harness.moves import limit_checkpoints
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

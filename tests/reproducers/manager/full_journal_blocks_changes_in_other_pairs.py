@@ -11,10 +11,11 @@ import os
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 
 from harness.gateway import Gateway
 from harness.moves import limit_checkpoints
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 STALLED_PAIR = "pair2" if IS_CONTROL else "pair0"

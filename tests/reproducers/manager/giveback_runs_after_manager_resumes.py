@@ -10,10 +10,10 @@ and moves the pool back.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster, start_second_manager
-
 from harness.api import ApiClient, get_address, send_http_request
 from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.pairs import start_second_manager
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 # The bug shows only if the request has started by then.
 FREEZE_DELAY_SECONDS = 0.35

@@ -10,7 +10,7 @@ finishes the deletion, and the same command is refused from then on.
 import subprocess
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 VOLUMES = [f"volume{index:02}" for index in range(60)]

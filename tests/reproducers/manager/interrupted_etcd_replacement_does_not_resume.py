@@ -11,10 +11,9 @@ import shutil
 import urllib.error
 import urllib.request
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-from etcd_members_support import start_etcd_members
-
 from harness.api import get_address
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 

@@ -6,9 +6,9 @@ that names pools, controllers and their addresses.
 --control: pair0 is running.
 """
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
-
 from harness.api import get_address, send_http_request
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -14,10 +14,10 @@ import os
 import threading
 import time
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.damaged_pool import BLOCK_SIZE, DATA_KIND, SETTINGS, VOLUME, DamagedPool
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 FILLER_SIZE = 46 * MIB

@@ -12,10 +12,11 @@ blocks stay unreadable for good.
 import os
 import time
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 from harness.damaged_pool import SETTINGS, VOLUME, DamagedPool
 from harness.gateway import Gateway
 from harness.moves import limit_checkpoints
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

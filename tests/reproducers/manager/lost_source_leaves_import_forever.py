@@ -11,10 +11,10 @@ keeps the partial copy, its reserved space and the volume's name forever. `move 
 import os
 import time
 
-from control_plane_support import (IS_CONTROL, MIB, delete_pair_from_cluster_file, list_pair_nodes,
-                                   run_script, start_cluster)
-
 from harness.gateway import Gateway
+from harness.pairs import delete_pair_from_cluster_file, list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

@@ -21,9 +21,9 @@ from pathlib import Path
 
 import nbd
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 @contextlib.contextmanager

@@ -12,10 +12,10 @@ import time
 from pathlib import Path
 
 import nbd
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 OBSERVATION_SECONDS = 15

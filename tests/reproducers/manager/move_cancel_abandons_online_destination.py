@@ -11,9 +11,9 @@ import subprocess
 import time
 import tomllib
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.moves import overwrite_volume, start_move_and_wait_for_commit
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 MANAGER_GROUP_ID = 64123
 
@@ -44,7 +44,8 @@ def run_case():
                 cut_manager_from_controllers(cluster, 1)
                 time.sleep(1)
             state = cluster.get_pools("pair1-a")[0]["state"]
-            result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout", "3s",
+            result = cluster.run("move", "cancel", "data", "--accept-data-loss",
+                                 "--destination-stopped", "--timeout", "3s",
                                  expected_status=None)
             if result.returncode != 0:
                 return False, f"the command is refused: {result.stderr.strip()}"

@@ -12,11 +12,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 
 from harness.api import ApiClient
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 VOLUMES_PER_POOL = 100 if IS_CONTROL else 140
 WRITE_TIMEOUT_SECONDS = 30

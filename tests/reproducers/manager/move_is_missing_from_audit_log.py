@@ -8,11 +8,11 @@ of that pair names the volume and the host.
 
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():
-    with start_cluster(2) as cluster:
+    with start_cluster(pair_count=2) as cluster:
         cluster.run("host", "create", "db1", "--output", cluster.directory / "db1.toml")
         cluster.create_volume("records", "1M")
         commands = [("volume", "map", "records", "db1"),

@@ -11,8 +11,8 @@ import subprocess
 import threading
 import tomllib
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 HOST_GROUP_ID = 64124
 

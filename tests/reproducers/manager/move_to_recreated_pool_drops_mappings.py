@@ -11,10 +11,11 @@ host's requests fail.
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, replace_pair_disks, run_script, start_cluster
 
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.pairs import replace_pair_disks
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -4,20 +4,22 @@ One of two managers has been upgraded from b565d36. A `snapshot restore` with an
 succeeds there, a host writes, and the same bytes go to the other manager. It computes another ID
 unless the body is canonical JSON, and so restores again and discards the write.
 
---control runs b565d36 on both managers.
+The script now upgrades from the previous release.
+--control runs the previous release on both managers.
 """
 
 import dataclasses
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster, start_second_manager
 from harness.api import ApiClient, get_address
 from harness.gateway import Gateway
+from harness.pairs import start_second_manager
 from harness.releases import build_release
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():
     with start_cluster() as cluster:
-        old_release = dataclasses.replace(cluster, binary=build_release("b565d36") / "pairstore")
+        old_release = dataclasses.replace(cluster, binary=build_release() / "pairstore")
         start_second_manager(old_release)
         if IS_CONTROL:
             cluster.run_dev("kill", "manager")

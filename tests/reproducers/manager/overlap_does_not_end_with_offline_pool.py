@@ -11,10 +11,10 @@ docs/cluster.md says that only `host set-nqn` and `host set-iqn` need every pool
 import dataclasses
 import time
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
-
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

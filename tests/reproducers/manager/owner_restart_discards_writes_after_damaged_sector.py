@@ -12,10 +12,10 @@ import time
 
 import nbd
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.journal_file import JournalFile
 from harness.moves import limit_checkpoints
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 BLOCK_SIZE = 4096
 FIRST_OFFSET = 1 << 20

@@ -11,16 +11,15 @@ has resumed, until the emptied one is started again.
 
 import shutil
 
-import etcd_members_support
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
-etcd_members_support.MEMBERS = ("etcd", "etcd1", "etcd2", "etcd3", "etcd4")
+MEMBERS = ("etcd", "etcd1", "etcd2", "etcd3", "etcd4")
 
 
 def run_case():
-    with start_cluster() as cluster, etcd_members_support.start_etcd_members(cluster) as members:
+    with start_cluster() as cluster, start_etcd_members(cluster, MEMBERS) as members:
         for name in ("etcd3", "etcd4"):
             wait_until(lambda: "ready to serve client requests" in cluster.read_logs()[name],
                        f"{name} serves")

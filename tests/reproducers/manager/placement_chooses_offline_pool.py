@@ -9,7 +9,8 @@ locked, so that it cannot be created on pair1 either.
 
 import time
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A timed overlap of credentials ends on time, also while no manager runs.
 
 The manager and both controllers stop after `host rotate --overlap 6s`. The controllers start 8 s
@@ -10,12 +9,12 @@ after the overlap's end. The pool does not count that time, so the old credentia
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 
 from harness.cluster import CONTROLLERS, STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import stop_controllers
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 OVERLAP_SECONDS = 6
 TOLERANCE_SECONDS = 8  # A pool waits 3 s for a manager, and checks once a second.

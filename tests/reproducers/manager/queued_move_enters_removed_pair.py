@@ -11,9 +11,9 @@ the nodes of pair2, as docs/cluster.md says, and the volume is gone.
 import os
 import time
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

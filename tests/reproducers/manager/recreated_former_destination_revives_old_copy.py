@@ -14,12 +14,12 @@ The second move may instead announce that it waits for the first.
 import sys
 import time
 
-from control_plane_support import (
-    IS_CONTROL, list_pair_nodes, replace_pair_disks, run_script, start_cluster)
 from harness.gateway import Gateway
 from harness.journal_loss import list_controllers, stop_controllers
-from harness.moves import (
-    VOLUME_SIZE, limit_checkpoints, list_moves, overwrite_volume, start_move_and_wait_for_commit)
+from harness.moves import (VOLUME_SIZE, limit_checkpoints, list_moves, overwrite_volume,
+                           start_move_and_wait_for_commit)
+from harness.pairs import list_pair_nodes, replace_pair_disks
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 IS_CANCELLED = "--cancel" in sys.argv and not IS_CONTROL
@@ -68,7 +68,8 @@ def run_case():
         cluster.run_dev("start", *list_controllers("pair0"))
         if IS_CANCELLED:
             cluster.wait_for_pools("pair0-a", state="online")
-            cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout", "3s")
+            cluster.run("move", "cancel", "data", "--accept-data-loss",
+                        "--destination-stopped", "--timeout", "3s")
             cluster.run_dev("start", *list_controllers("pair1"))
         cluster.wait_for_pools(state="online")
         wait_until(lambda: not list_moves(cluster), "the first move ends", 60)

@@ -9,12 +9,12 @@ mapping by the host's name, and the new host reads a volume that was never mappe
 
 import dataclasses
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import stop_controllers
 from harness.moves import start_move_and_wait_for_commit
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 NEW_HOST_NAME = "db2" if IS_CONTROL else "db1"
 
@@ -40,7 +40,8 @@ def run_case():
             expected_status=1,
         )
         cluster.run("host", "export", NEW_HOST_NAME, "--output", new_host.host_file)
-        cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout", "2s")
+        cluster.run("move", "cancel", "data", "--accept-data-loss",
+                    "--destination-stopped", "--timeout", "2s")
         if not cluster.run_json("volume", "show", "data")["hosts"]:
             return False, "the volume has no mapping"
         with Gateway(new_host, ["data"], "--read-only") as gateway:

@@ -7,9 +7,9 @@ in another order, as one that iterates over a hash map can.
 --control repeats the same bytes.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def exchange_block(cluster, character):

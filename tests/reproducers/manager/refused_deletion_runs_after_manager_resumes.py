@@ -15,10 +15,10 @@ import socket
 import threading
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster, start_second_manager
-
 from harness.api import get_address
 from harness.gateway import Gateway
+from harness.pairs import start_second_manager
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def forward_bytes(source, destination):

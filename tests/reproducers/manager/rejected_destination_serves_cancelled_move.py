@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After `move cancel --accept-data-loss`, no write to the abandoned copy is acknowledged.
 
 After a move's cutover, a firewall rejects the manager's connections to the destination, which keeps
@@ -8,7 +7,7 @@ attached host keeps writing to the destination, and the source's copy lacks thos
 --control has no firewall, so the command is refused.
 """
 
-from control_plane_support import run_script
+from harness.reproducer import run_script
 from unreachable_destination_serves_cancelled_move import run_case
 
-run_script(lambda: run_case(verdict="reject with tcp reset"))
+run_script(lambda: run_case(verdict="reject with tcp reset", options=()))

@@ -12,9 +12,10 @@ import time
 
 import nbd
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
 from harness.api import ApiClient, send_http_request
 from harness.gateway import Gateway
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def request_release(api):

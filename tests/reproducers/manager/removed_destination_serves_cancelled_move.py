@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After `move cancel --accept-data-loss`, no write to the abandoned copy is acknowledged.
 
 After a move's cutover, the manager loses its route to the destination, which keeps running. The
@@ -10,7 +9,8 @@ and the source's copy lacks those writes.
 
 import contextlib
 
-from control_plane_support import IS_CONTROL, delete_pair_from_cluster_file, run_script
+from harness.pairs import delete_pair_from_cluster_file
+from harness.reproducer import IS_CONTROL, run_script
 from unreachable_destination_serves_cancelled_move import run_case
 
 
@@ -26,4 +26,4 @@ def remove_destination(cluster):
         cluster.config_path.write_text(original_text)  # `dev` stops only the listed nodes.
 
 
-run_script(lambda: run_case(cancel_context=remove_destination))
+run_script(lambda: run_case(cancel_context=remove_destination, options=()))

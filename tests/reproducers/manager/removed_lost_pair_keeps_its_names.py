@@ -9,8 +9,8 @@ one-minute synchronization, so they can be neither deleted nor created again for
 
 import time
 
-from control_plane_support import (IS_CONTROL, delete_pair_from_cluster_file, list_pair_nodes,
-                                   run_script, start_cluster)
+from harness.pairs import delete_pair_from_cluster_file, list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -8,10 +8,10 @@ one, as docs/runbook.md allows. The repeated request creates the volume again in
 
 import shutil
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 
 def request_creation(cluster):

@@ -7,9 +7,8 @@ line sends it to them when it fails over to another manager.
 --control: nothing is repeated.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.api import ApiClient
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 

@@ -8,13 +8,13 @@ is cancelled with "offset ... are outside a volume of ... bytes" instead of star
 """
 
 import os
-from functools import partial
 import time
-
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
+from functools import partial
 
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

@@ -13,10 +13,9 @@ import random
 import threading
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.damaged_pool import BLOCK_SIZE, CONTENTS, DATA_KIND, SETTINGS, VOLUME, DamagedPool
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 SHELF = "pair0-shelf0"

@@ -12,11 +12,12 @@ is fenced.
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
-from control_plane_support import IS_CONTROL, run_script, start_cluster, start_second_manager
 
 from cluster.etcd import EtcdProxy
 from harness.api import get_address
 from harness.gateway import Gateway
+from harness.pairs import start_second_manager
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 BLOCK_SIZE = 4096
 

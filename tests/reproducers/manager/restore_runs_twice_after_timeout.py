@@ -13,10 +13,11 @@ import random
 import signal
 import time
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
-
 from harness.api import ApiClient, send_http_request
+from harness.cluster import SHELF_LOG_SETTINGS
 from harness.gateway import Gateway
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 BLOCK_SIZE = 4096
 RECONCILER_INTERVAL_SECONDS = 2
@@ -43,7 +44,7 @@ def request_restore(api):
 
 
 def run_case():
-    with start_cluster() as cluster:
+    with start_cluster(settings=SHELF_LOG_SETTINGS) as cluster:
         api = ApiClient(cluster)
         cluster.create_volume("records", "4M")
         exchange_block(cluster, b"S")

@@ -9,9 +9,10 @@ pair1 is offline. The manager then answers that the volume does not exist.
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
-
 from cluster.etcd import read_prefix
+from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 
@@ -22,7 +23,8 @@ def back_up_etcd(cluster):
 
 
 def run_case():
-    with start_cluster(pair_count=2) as cluster, ThreadPoolExecutor() as executor:
+    with (start_cluster(pair_count=2, settings=STALL_TOLERANT_SETTINGS) as cluster,
+          ThreadPoolExecutor() as executor):
         cluster.create_volume("records", "1M", "pair0-a")
         cluster.wait_for_pools(journal_used_bytes=0)
         # Slow shelves keep the resize in progress for long enough.

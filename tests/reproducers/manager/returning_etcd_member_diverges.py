@@ -14,10 +14,11 @@ import json
 import shutil
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster, start_second_manager
-from etcd_members_support import MEMBERS, start_etcd_members
 from harness.api import send_http_request
+from harness.etcd_members import MEMBERS, start_etcd_members
 from harness.gateway import Gateway
+from harness.pairs import start_second_manager
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 
@@ -42,7 +43,7 @@ def print_members(members):
 
 
 def run_case():
-    with start_cluster(2) as cluster, start_etcd_members(cluster) as members:
+    with start_cluster(pair_count=2) as cluster, start_etcd_members(cluster) as members:
         host_file = cluster.directory / "old.toml"
         cluster.run("host", "create", "db1", "--output", host_file)
         cluster.run("volume", "map", cluster.create_volume("data"), "db1")

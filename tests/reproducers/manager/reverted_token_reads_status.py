@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A token whose revocation has succeeded is never accepted again.
 
 After `token revoke`, both controllers stop, and the token's keys in etcd get their earlier values,
@@ -7,7 +6,7 @@ as after the revert of a machine with the manager and etcd. The status route acc
 --control does not revert the keys.
 """
 
-from control_plane_support import run_script
+from harness.reproducer import run_script
 from reverted_token_reads_while_no_pool_answers import run_case
 
 run_script(lambda: run_case(route="/v1/status"))

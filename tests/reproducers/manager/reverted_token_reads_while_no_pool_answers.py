@@ -6,11 +6,10 @@ as after the revert of a machine with the manager and etcd. A read-only route ac
 --control does not revert the keys.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from cluster.etcd import read_prefix, write_keys
 from harness.api import get_address, send_http_request
 from harness.journal_loss import stop_controllers
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case(route="/v1/pairs"):

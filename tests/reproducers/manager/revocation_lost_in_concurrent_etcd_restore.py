@@ -11,11 +11,10 @@ file stay valid for good.
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from cluster.etcd import read_prefix, send_range_request
 from harness.api import get_address, send_http_request
 from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 

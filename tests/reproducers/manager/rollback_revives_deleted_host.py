@@ -10,9 +10,9 @@ the data loss. The deleted host attaches its volume and writes, although a manag
 import dataclasses
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.gateway import Gateway
 from harness.moves import limit_checkpoints, roll_back_pair
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def can_write(cluster, host_file):

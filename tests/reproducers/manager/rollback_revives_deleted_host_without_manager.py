@@ -8,12 +8,11 @@ If the deletion fails because checkpoints are stalled, they resume and it is rep
 --control waits for a checkpoint after the deletion.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.moves import limit_checkpoints, roll_back_pair
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def can_write(host):

@@ -9,9 +9,8 @@ the cluster, and that process exits.
 
 import subprocess
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-from etcd_members_support import start_etcd_members
-
+from harness.etcd_members import start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 EXIT_TIMEOUT_SECONDS = 5

@@ -8,11 +8,11 @@ reserves the volume's whole size again, including the blocks that no snapshot sh
 --control omits the overwrite.
 """
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.api import ApiClient
 from harness.gateway import Gateway
 from harness.moves import list_moves
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 DATA_MIB = 24

@@ -15,10 +15,11 @@ import sys
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 IS_SHELF_DOWN = "--shelf-down" in sys.argv

@@ -12,11 +12,12 @@ import subprocess
 import time
 
 import nbd
-from control_plane_support import BINARY, IS_CONTROL, run_script, start_cluster
 
 from harness.api import ApiClient
+from harness.cluster import BINARY
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

@@ -11,10 +11,11 @@ first manager then reverts the move, and both pools serve the volume.
 import subprocess
 import time
 
-from control_plane_support import BINARY, IS_CONTROL, run_script, start_cluster
+from harness.cluster import BINARY
 from harness.gateway import Gateway
 from harness.moves import (limit_checkpoints, list_moves, overwrite_volume,
                            start_move_and_wait_for_commit)
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 

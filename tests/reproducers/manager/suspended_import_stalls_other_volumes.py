@@ -14,10 +14,11 @@ import subprocess
 import sys
 import tomllib
 
-from control_plane_support import BINARY, IS_CONTROL, run_script, start_cluster
+from harness.cluster import BINARY
 from harness.gateway import Gateway
 from harness.journal_loss import stop_controllers
 from harness.moves import limit_checkpoints, overwrite_volume, start_move_and_wait_for_commit
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 TIMEOUT_SECONDS = 16
 BATCH_SIZE = 128

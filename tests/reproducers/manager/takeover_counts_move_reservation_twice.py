@@ -11,9 +11,10 @@ although 106 MiB are neither used nor needed.
 import os
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 

@@ -9,11 +9,11 @@ timer, so the old credential still writes 8 s after the overlap's end.
 import time
 
 import nbd
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 OVERLAP_SECONDS = 14
 TAKEOVER_DELAY_SECONDS = 11

@@ -5,8 +5,8 @@ With etcd stopped, `POST /v1/controllers/pair0-a/takeover` with an Idempotency-K
 --control omits the key.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.api import ApiClient, send_http_request
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():

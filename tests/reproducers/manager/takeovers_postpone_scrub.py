@@ -8,10 +8,9 @@ so no scrub completes in 24 s, and latent damage stays undetected.
 
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 SCRUB_INTERVAL_SECONDS = 10
 OWNERSHIP_SECONDS = 4

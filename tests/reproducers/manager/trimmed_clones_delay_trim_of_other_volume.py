@@ -10,11 +10,10 @@ room.
 
 import time
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.moves import limit_checkpoints
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 BLOCK_SIZE = 4096
 STRIDE = 256 << 10

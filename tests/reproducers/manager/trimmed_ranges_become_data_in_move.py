@@ -17,10 +17,11 @@ import sys
 from functools import partial
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 
 from harness.api import ApiClient
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 TEMPORARY_MIB = 100 if "--small" in sys.argv else 300

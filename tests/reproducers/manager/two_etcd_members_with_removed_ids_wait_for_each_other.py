@@ -11,9 +11,8 @@ often the members are restarted.
 
 import shutil
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
-from etcd_members_support import MEMBERS, start_etcd_members
-
+from harness.etcd_members import MEMBERS, start_etcd_members
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.waiting import wait_until
 
 RESTARTED_MEMBERS = MEMBERS[1:]

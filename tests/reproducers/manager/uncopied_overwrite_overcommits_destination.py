@@ -11,12 +11,12 @@ The move completes, and the destination uses or reserves 76 MiB.
 
 import os
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
-
 from harness.api import ApiClient
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.moves import limit_checkpoints, list_moves
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 from harness.waiting import wait_until
 
 DATA_MIB = 16
@@ -32,7 +32,8 @@ def get_move(cluster, move_id):
 
 
 def run_case():
-    with start_cluster(2, "64M", "128M", STALL_TOLERANT_SETTINGS) as cluster:
+    with start_cluster(pair_count=2, pool_size="64M", journal_size="128M",
+                       settings=STALL_TOLERANT_SETTINGS) as cluster:
         cluster.run("volume", "reserve", cluster.create_volume("data", "48M"))
         cluster.run("volume", "reserve", cluster.create_volume("neighbour", "12M", "pair1-a"))
         with Gateway(cluster, ["data"]) as gateway:

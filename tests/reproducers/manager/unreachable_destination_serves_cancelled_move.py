@@ -12,11 +12,13 @@ import subprocess
 import tomllib
 
 import nbd
-from control_plane_support import IS_CONTROL, MIB, list_pair_nodes, run_script, start_cluster
 
 from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.moves import start_move_and_wait_for_commit
+from harness.pairs import list_pair_nodes
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 MANAGER_GROUP_ID = 64123
 # The copy takes about 7 s, in which start_move_and_wait_for_commit() must limit the checkpoints.
@@ -35,7 +37,8 @@ def cut_manager_from_pair(cluster, pair_index, verdict):
     subprocess.run(["/usr/sbin/nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
 
 
-def run_case(verdict="drop", cancel_context=contextlib.nullcontext):
+def run_case(verdict="drop", cancel_context=contextlib.nullcontext,
+             options=("--destination-stopped",)):
     with start_cluster(pair_count=2, settings=STALL_TOLERANT_SETTINGS) as cluster:
         cluster.run_dev("kill", "manager")
         prefix = ["setpriv", f"--regid={MANAGER_GROUP_ID}", "--clear-groups"]
@@ -49,7 +52,7 @@ def run_case(verdict="drop", cancel_context=contextlib.nullcontext):
                 cut_manager_from_pair(cluster, 1, verdict)
             with cancel_context(cluster):
                 result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout",
-                                     "3s", expected_status=None)
+                                     "3s", *options, expected_status=None)
             if result.returncode != 0:
                 return False, f"the command is refused: {result.stderr.strip()}"
             try:

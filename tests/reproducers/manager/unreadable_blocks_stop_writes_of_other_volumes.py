@@ -12,9 +12,10 @@ import random
 import threading
 import time
 
-from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
 from harness.damaged_pool import BLOCK_SIZE, CONTENTS, SETTINGS, VOLUME, DamagedPool
 from harness.gateway import Gateway
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.units import MIB
 
 DATA_KIND = 1
 

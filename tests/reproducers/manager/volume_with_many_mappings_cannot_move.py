@@ -7,12 +7,12 @@ One volume, such as a boot image, is mapped read-only to 300 hosts with names of
 --control maps it to 100 hosts.
 """
 
-from control_plane_support import IS_CONTROL, run_script, start_cluster
 from harness.api import ApiClient
+from harness.reproducer import IS_CONTROL, run_script, start_cluster
 
 
 def run_case():
-    with start_cluster(2) as cluster:
+    with start_cluster(pair_count=2) as cluster:
         cluster.create_volume("image", "1M")
         api = ApiClient(cluster)
         host_count = 100 if IS_CONTROL else 300

@@ -9,13 +9,13 @@ it takes the original's last path. The original is never cut off, so it must kee
 --control the original's retry arrives first.
 """
 
+import contextlib
 import time
 from pathlib import Path
 from typing import Optional
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, NvmePath, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 OWNER, PARTNER = "pair0-a", "pair0-b"
 IDENTITIES = {
@@ -26,8 +26,8 @@ KEEP_ALIVE_TIMEOUT_MS = 120_000  # So that the scripted hosts need not send Keep
 OBSERVATION_SECONDS = 20
 
 
-def run(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data")
         host = NvmeInitiator(cluster, "db1", "data", host_options=())
         namespace_id = get_namespace_id(cluster, "data")
@@ -90,4 +90,4 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+run_scenario(run)

@@ -10,19 +10,20 @@ The host is Linux 6.12 under QEMU with 8 CPUs and `pairstore connect`. Expected:
 15 s. With --control the network heals just after the reconnect has completed.
 """
 
+import contextlib
 import time
 from pathlib import Path
 
-from nvme_support import (IS_CONTROL, Verdict, make_cluster, measure_longest_pause, run_case,
-                          start_write_loop)
-
 from faults.isolated_pair import HOST, MACHINES, OWNER, PARTNER
-from faults.network import Subnet
 from faults.portal_host import PortalHost
 from faults.portal_pair import NVME_PORT, start_portal_pair
-from harness.cluster import BUILD_DIRECTORY
+from harness.cluster import BUILD_DIRECTORY, Cluster
 from harness.guest import Guest
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_12
+from harness.guest_pauses import measure_longest_pause, start_write_loop
+from harness.network import Subnet
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario
 from harness.waiting import wait_until
 
 MAX_PAUSE_SECONDS = 15
@@ -35,9 +36,9 @@ def list_peers(process_id: int) -> set[str]:
     return {row[2] for row in rows if row[1].endswith(f":{NVME_PORT:04X}") and row[3] == "01"}
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     with (
-        start_portal_pair(make_cluster(directory)) as pair,
+        start_portal_pair(Cluster(directory)) as pair,
         Guest(
             directory / "guest",
             pair.network.machines[HOST].command_prefix,
@@ -82,4 +83,5 @@ def run(directory: Path) -> Verdict:
         return pause > MAX_PAUSE_SECONDS, f"the longest pause was at least {pause:.1f} s"
 
 
-run_case(run)
+download_guest_files()
+run_scenario(run)

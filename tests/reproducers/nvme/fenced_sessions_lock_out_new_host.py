@@ -9,22 +9,23 @@ Expected: a further host can connect and read, because 251 sessions are far belo
 8,192. With --control there are 2 takeovers and givebacks.
 """
 
+import contextlib
 import resource
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.cluster import CONTROLLERS
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, NvmePath, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 HOST_COUNT = 250
 CYCLE_COUNT = 2 if IS_CONTROL else 17
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with start_cluster(directory) as cluster, ThreadPoolExecutor(4) as executor:
+    with start_cluster(directory=directory, pool_size="512M",
+                       journal_size="32M") as cluster, ThreadPoolExecutor(4) as executor:
         cluster.create_volume("data")
         namespace_id = get_namespace_id(cluster, "data")
 
@@ -54,4 +55,4 @@ def run(directory: Path) -> Verdict:
         return True, f"all 5 associations of host {HOST_COUNT + 1} were closed: {reason}"
 
 
-run_case(run)
+run_scenario(run)

@@ -16,16 +16,16 @@ import sys
 import time
 from pathlib import Path
 
-from nvme_support import (IS_CONTROL, Verdict, make_cluster, measure_longest_pause, run_case,
-                          start_write_loop)
-
 from faults.isolated_pair import HOST, OTHER_HOST
 from faults.portal_host import PortalHost
 from faults.portal_pair import start_portal_pair
-from harness.cluster import BUILD_DIRECTORY, CONTROLLERS
+from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, Cluster
 from harness.gateway import Gateway
 from harness.guest import Guest
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_12
+from harness.guest_pauses import measure_longest_pause, start_write_loop
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario
 from harness.waiting import wait_until
 
 MAX_PAUSE_SECONDS = 15
@@ -35,9 +35,9 @@ HAS_SERVICE = "--service" in sys.argv
 CPU_COUNT = 24 if HAS_SERVICE else 8
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     with contextlib.ExitStack() as stack:
-        pair = stack.enter_context(start_portal_pair(make_cluster(directory)))
+        pair = stack.enter_context(start_portal_pair(Cluster(directory)))
         guest = stack.enter_context(
             Guest(
                 directory / "guest",
@@ -88,4 +88,5 @@ def run(directory: Path) -> Verdict:
         return pause > MAX_PAUSE_SECONDS, f"the longest pause was {pause:.1f} s"
 
 
-run_case(run)
+download_guest_files()
+run_scenario(run)

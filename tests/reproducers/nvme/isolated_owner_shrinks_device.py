@@ -9,25 +9,28 @@ The host is Linux 6.1 under QEMU with `pairstore connect`. Expected: the device 
 With --control the owner's NVMe/TCP network fails too.
 """
 
+import contextlib
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, make_cluster, run_case, start_write_loop
-
 from faults.isolated_pair import MACHINES, OWNER, PARTNER
-from faults.network import Subnet
 from faults.portal_host import start_portal_host
 from faults.portal_pair import start_portal_pair
+from harness.cluster import Cluster
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_1
+from harness.guest_pauses import start_write_loop
+from harness.network import Subnet
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario
 
 NEW_SECTOR_COUNT = (128 << 20) // 512
 SHRINK_MESSAGE = f"capacity change from {NEW_SECTOR_COUNT} to {NEW_SECTOR_COUNT // 2}"
 OBSERVATION_SECONDS = 50
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     with (
-        start_portal_pair(make_cluster(directory)) as pair,
+        start_portal_pair(Cluster(directory)) as pair,
         start_portal_host(pair, directory / "guest", LINUX_6_1) as host,
     ):
         guest = host.guest
@@ -63,4 +66,5 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+download_guest_files()
+run_scenario(run)

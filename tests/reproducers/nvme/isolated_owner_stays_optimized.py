@@ -10,17 +10,19 @@ The host is Linux 6.1 under QEMU with `pairstore connect`. Expected: no write wa
 paths, without the running service.
 """
 
+import contextlib
 import sys
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, make_cluster, run_case
-
 from faults.isolated_pair import MACHINES, OWNER, PARTNER
-from faults.network import Subnet
 from faults.portal_host import start_portal_host
 from faults.portal_pair import start_portal_pair
+from harness.cluster import Cluster
+from harness.guest_downloads import download_guest_files
 from harness.guest_kernel import LINUX_6_1, LINUX_6_12
+from harness.network import Subnet
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario
 
 MAX_PAUSE_SECONDS = 15
 OBSERVATION_SECONDS = 70
@@ -31,9 +33,9 @@ WRITE_LOOP = """while dd if=/dev/zero of={device} bs=4k count=1 oflag=direct 2>/
                 done >/run/times &"""
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     with (
-        start_portal_pair(make_cluster(directory)) as pair,
+        start_portal_pair(Cluster(directory)) as pair,
         start_portal_host(pair, directory / "guest", KERNEL) as host,
     ):
         guest = host.guest
@@ -71,4 +73,5 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+download_guest_files()
+run_scenario(run)

@@ -9,19 +9,19 @@ The case sends that command for a volume of 1 TiB. Expected: success, and zeros 
 --control the volume has 512 GiB.
 """
 
+import contextlib
 import struct
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 DATASET_MANAGEMENT, DEALLOCATE_FLAG = 0x09, 4
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     size_gibibytes = 512 if IS_CONTROL else 1024
-    with start_cluster(directory) as cluster:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data", f"{size_gibibytes}G")
         path = NvmeInitiator(cluster, "db1", "data").connect_path("pair0-a")
         namespace_id = get_namespace_id(cluster, "data")
@@ -43,4 +43,4 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+run_scenario(run)

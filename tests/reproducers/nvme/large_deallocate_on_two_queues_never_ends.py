@@ -5,20 +5,20 @@ the same queue after each path error. The command's own requests of 1 GiB overfl
 write history, so each attempt gets Internal Path Error. --control connects one queue.
 """
 
+import contextlib
 import struct
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 DATASET_MANAGEMENT, DEALLOCATE_FLAG = 0x09, 4
 RANGE_COUNT, RANGE_SECTOR_COUNT = 8, 1 << 31
 MAX_ATTEMPT_COUNT = 12
 
 
-def run_deallocation(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run_deallocation(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data", f"{RANGE_COUNT}T")
         host = NvmeInitiator(cluster, "db1", "data")
         namespace_id = get_namespace_id(cluster, "data")
@@ -34,4 +34,4 @@ def run_deallocation(directory: Path) -> Verdict:
         return SUCCESS not in statuses, f"the attempts had the statuses {list(map(hex, statuses))}"
 
 
-run_case(run_deallocation)
+run_scenario(run_deallocation)

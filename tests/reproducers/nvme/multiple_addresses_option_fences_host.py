@@ -8,20 +8,20 @@ Expected: its writes succeed after each reconnect, because it is the same boot o
 With --control the two commands change only --allow-nqn-alone, which also closes the associations.
 """
 
+import contextlib
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 HOST_IDENTIFIER = bytes(range(16))
 INTERNAL_PATH_ERROR = 0x300
 RETRY_TIMEOUT_SECONDS = 25
 
 
-def run(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data")
         host = NvmeInitiator(cluster, "db1", "data", host_options=())
         namespace_id = get_namespace_id(cluster, "data")
@@ -63,4 +63,4 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+run_scenario(run)

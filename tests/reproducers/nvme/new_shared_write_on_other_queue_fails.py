@@ -8,17 +8,17 @@ write for a retry and refuses it with a final Internal Error.
 """
 
 import collections
+import contextlib
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 WRITE_COUNT = 200
 
 
-def run_writes(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run_writes(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.run("volume", "create", "data", "--size", "4M", "--controller", "pair0-a",
                     "--shared")
         paths = []
@@ -36,4 +36,4 @@ def run_writes(directory: Path) -> Verdict:
                 f"the writes of db1 had the statuses {dict(status_counts)}")
 
 
-run_case(run_writes)
+run_scenario(run_writes)

@@ -7,20 +7,20 @@ Expected: the volume later equals that snapshot, because no request starts after
 With --control the operator revokes with `host rotate` without an overlap.
 """
 
+import contextlib
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import READ, SUCCESS, WRITE, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 WRITE_COUNT = 120
 ROUND_COUNT = 8
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     late_counts: dict[str, list[int]] = {}
-    with start_cluster(directory) as cluster:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         for index in range(ROUND_COUNT):
             name = f"db{index}"
             cluster.create_volume(name)
@@ -61,4 +61,4 @@ def run(directory: Path) -> Verdict:
     )
 
 
-run_case(run)
+run_scenario(run)

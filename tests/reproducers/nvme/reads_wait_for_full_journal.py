@@ -7,16 +7,16 @@ Expected: "reads do not wait for a full journal", so the reader continues within
 does. With --control the journal is not filled.
 """
 
+import contextlib
 import socket
 import threading
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.cluster import SHELVES
 from harness.gateway import Gateway
 from harness.nvme_initiator import SUCCESS, WRITE, NvmeInitiator, NvmePath, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 MAX_PAUSE_SECONDS = 15
 OBSERVATION_SECONDS = 25  # Then the disks recover.
@@ -33,8 +33,8 @@ def fill_journal(path: NvmePath, namespace_id: int) -> int:
     raise AssertionError("the journal has not become full")
 
 
-def run(directory: Path) -> Verdict:
-    with start_cluster(directory, journal_size="8M") as cluster:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="8M") as cluster:
         for name in ("bulk", "records", "other"):
             cluster.create_volume(name, "400M")
         writer = NvmeInitiator(cluster, "writer", "bulk").connect_path("pair0-a")
@@ -72,4 +72,4 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+run_scenario(run)

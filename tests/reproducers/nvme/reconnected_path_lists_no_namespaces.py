@@ -9,19 +9,20 @@ volume from that path, and the block device itself if no other path has it. With
 reconnects only after the mirror is in sync again.
 """
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 ROUND_COUNT = 12
 
 
-def run(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster, ThreadPoolExecutor() as executor:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M",
+                       journal_size="32M") as cluster, ThreadPoolExecutor() as executor:
         cluster.create_volume("data")
         host = NvmeInitiator(cluster, "db1", "data", host_options=())
         expected_ids = [get_namespace_id(cluster, "data")]
@@ -56,4 +57,4 @@ def run(directory: Path) -> Verdict:
         return False, f"the path listed {expected_ids} in all {ROUND_COUNT} rounds"
 
 
-run_case(run)
+run_scenario(run)

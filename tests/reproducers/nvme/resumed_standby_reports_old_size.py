@@ -6,12 +6,12 @@ standby resumes, and answers successfully with 64 MiB. Linux applies the size th
 --control resizes the volume before the standby is frozen.
 """
 
+import contextlib
 import struct
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import IDENTIFY, SECTOR_SIZE, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 from harness.waiting import wait_until
 
 NEW_SIZE = 128 << 20
@@ -21,8 +21,8 @@ def parse_size(page: bytes) -> int:
     return struct.unpack_from("<Q", page)[0] * SECTOR_SIZE if page else 0
 
 
-def run_resize(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run_resize(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("records", "64M")
         host = NvmeInitiator(cluster, "db1", "records")
         namespace_id = get_namespace_id(cluster, "records")
@@ -46,4 +46,4 @@ def run_resize(directory: Path) -> Verdict:
             f"{response.status:#x} and {size} bytes")
 
 
-run_case(run_resize)
+run_scenario(run_resize)

@@ -9,6 +9,7 @@ Expected: a registered host's 4 KiB writes continue. The bug shows if one stalls
 """
 
 import collections
+import contextlib
 import resource
 import socket
 import struct
@@ -16,9 +17,8 @@ import threading
 import time
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness import nvme_initiator as nvme
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 DURATION_SECONDS = 28
 MAX_PAUSE_SECONDS = 15
@@ -78,9 +78,9 @@ def open_connections(address: str, end_time: float) -> None:
         connection.close()
 
 
-def run(directory: Path) -> Verdict:
+def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with start_cluster(directory) as cluster:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data")
         host = nvme.NvmeInitiator(cluster, "db1", "data", host_options=())
         namespace_id = nvme.get_namespace_id(cluster, "data")
@@ -108,4 +108,4 @@ def run(directory: Path) -> Verdict:
         )
 
 
-run_case(run)
+run_scenario(run)

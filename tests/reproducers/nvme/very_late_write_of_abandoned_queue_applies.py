@@ -6,19 +6,19 @@ on the other, writes B, and sends over 4,096 writes to other sectors. TCP then r
 original A, and the target applies it, which undoes B. --control leaves those further writes out.
 """
 
+import contextlib
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SECTOR_SIZE, SUCCESS, WRITE, NvmeInitiator, get_namespace_id
-from reproducers.admitted.known_case_support import drop_packets
+from harness.packet_filter import drop_packets
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 BATCH_SIZE = 100
 BATCH_COUNT = 42
 
 
-def run_writes(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run_writes(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data", "4M")
         path = NvmeInitiator(cluster, "db1", "data").connect_path("pair0-a", queue_count=2)
         namespace_id = get_namespace_id(cluster, "data")
@@ -40,4 +40,4 @@ def run_writes(directory: Path) -> Verdict:
         return value != b"B", f"the original had status {status:#x}; the sector holds {value!r}"
 
 
-run_case(run_writes)
+run_scenario(run_writes)

@@ -6,12 +6,12 @@ so writes get Internal Path Error. --control uses 4 queues.
 """
 
 import collections
+import contextlib
 import struct
 from pathlib import Path
 
-from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
-
 from harness.nvme_initiator import SUCCESS, WRITE, NvmeInitiator, get_namespace_id
+from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
 QUEUE_COUNT = 4 if IS_CONTROL else 64
 QUEUE_DEPTH = 8
@@ -22,8 +22,8 @@ def submit_write(queue, namespace_id: int, index: int) -> int:
     return queue.submit_command(WRITE, namespace_id, (index,), struct.pack("<Q", index) * 64)
 
 
-def run_writes(directory: Path) -> Verdict:
-    with start_cluster(directory) as cluster:
+def run_writes(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
         cluster.create_volume("data")
         host = NvmeInitiator(cluster, "db1", "data")
         namespace_id = get_namespace_id(cluster, "data")
@@ -45,4 +45,4 @@ def run_writes(directory: Path) -> Verdict:
             f"{WRITE_COUNT} writes on {QUEUE_COUNT} queues had the errors {dict(error_counts)}")
 
 
-run_case(run_writes)
+run_scenario(run_writes)

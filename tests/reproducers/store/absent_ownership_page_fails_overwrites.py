@@ -15,7 +15,11 @@ import threading
 import time
 
 import nbd
-from store_support import KIB, MIB, Cluster, SetupError, run_script
+
+from harness.attachment import Attachment
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 BLOCK_SIZE = 4096
 OWNERSHIP_PAGE_KIND = 4
@@ -28,7 +32,7 @@ def find_ownership_rows(cluster):
     """Return the disk offsets of the rows with an ownership page. Most are obsolete."""
     offsets = set()
     for disk_index in range(6):
-        with open(cluster.get_disk_path(disk_index // 2, disk_index % 2), "rb") as file:
+        with open(get_disk_path(cluster, disk_index // 2, disk_index % 2), "rb") as file:
             image = file.read()
         for start in range(0, len(image), BLOCK_SIZE):
             if not image.startswith(b"STRP", start + 4):
@@ -46,7 +50,7 @@ def find_ownership_rows(cluster):
 def corrupt_rows(cluster, offsets):
     """Corrupt shelf 0's cells, because the page's column is unknown. Parity covers both."""
     for disk_index in range(2):
-        with open(cluster.get_disk_path(0, disk_index), "r+b") as file:
+        with open(get_disk_path(cluster, 0, disk_index), "r+b") as file:
             for offset in offsets:
                 file.seek(offset)
                 file.write(os.urandom(BLOCK_SIZE))
@@ -64,12 +68,12 @@ def write_volume(handle):
 
 
 def main():
-    with Cluster("128M", "16M", {"store.map_cache_size": "1"}) as cluster:
-        cluster.create_volume("database", "112M", *{"--reserve"}.intersection(sys.argv))
-        handle = cluster.attach("database").handle
+    with start_store_cluster("128M", "16M", {"store.map_cache_size": "1"}) as cluster:
+        cluster.create_volume("database", "112M", options=[*{"--reserve"}.intersection(sys.argv)])
+        handle = Attachment(cluster, "database").handle
         if write_volume(handle):
             raise SetupError("the first pass failed")
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run_dev("kill", "pair0-shelf1")
         if "--control" not in sys.argv:
             corrupt_rows(cluster, find_ownership_rows(cluster))

@@ -10,7 +10,12 @@ import os
 import sys
 
 import nbd
-from store_support import KIB, MIB, Cluster, SetupError, run_script
+
+from harness.attachment import Attachment
+from harness.failing_data_disks import mount_failing_disks
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 BLOCK_SIZE = 4096
 READ_OFFSET, READ_SIZE = MIB, 256 * KIB
@@ -26,7 +31,7 @@ def locate_block(disks, block):
 
 def main():
     # Encryption is off only so that the script can find the blocks in the disk files.
-    with Cluster(
+    with start_store_cluster(
         "512M",
         "256M",
         {
@@ -35,12 +40,12 @@ def main():
             "detection.peer_timeout": "5s",
         },
     ) as cluster:
-        cluster.mount_failing_disks()
+        mount_failing_disks(cluster)
         cluster.create_volume("database", "4M")
         contents = os.urandom(4 * MIB)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         handle.pwrite(contents, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         disks = {}
         for name in (f"{shelf}-{disk}" for shelf in range(3) for disk in range(2)):
             with open(f"{cluster.directory}/backing/{name}", "rb") as disk:

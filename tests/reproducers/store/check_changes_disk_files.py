@@ -11,7 +11,11 @@ import hashlib
 import os
 import sys
 
-from store_support import MIB, POOL, Cluster, run_script
+from harness.attachment import Attachment
+from harness.cluster import POOL
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import MIB
 
 
 def get_fingerprints(cluster):
@@ -23,16 +27,16 @@ def get_fingerprints(cluster):
 
 
 def main():
-    with Cluster("16M", "4M") as cluster:
+    with start_store_cluster("16M", "4M") as cluster:
         cluster.create_volume("database", "1M")
-        with cluster.attach("database") as handle:
+        with Attachment(cluster, "database") as handle:
             handle.pwrite(os.urandom(MIB), 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run_dev("down")
-        os.rename(cluster.get_disk_path(0, 0), f"{cluster.directory}/original")
+        os.rename(get_disk_path(cluster, 0, 0), f"{cluster.directory}/original")
         before = get_fingerprints(cluster)
         if "--control" not in sys.argv:
-            cluster.run("check", POOL, check=False)
+            cluster.run("check", POOL, expected_status=None)
         after = get_fingerprints(cluster)
         if after == before:
             print("no disk file has changed")

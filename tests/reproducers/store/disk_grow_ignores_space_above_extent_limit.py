@@ -15,7 +15,12 @@ import sys
 import time
 
 import nbd
-from store_support import KIB, MIB, POOL, Cluster, run_script, write_ranges
+
+from harness.attachment import Attachment, write_ranges
+from harness.cluster import POOL
+from harness.pool_disks import set_pool_key, start_store_cluster
+from harness.reproducer import run_script
+from harness.units import KIB, MIB
 
 WRITE_SIZE = 256 * KIB
 BATCH_SIZE = 4 * MIB
@@ -24,19 +29,19 @@ VOLUME_SIZE = 1536 * MIB
 
 def main():
     first_capacity = "32M" if "--control" in sys.argv else "1M"
-    with Cluster(first_capacity, "128M", data_disks_per_shelf=1) as cluster:
+    with start_store_cluster(first_capacity, "128M", data_disks_per_shelf=1) as cluster:
         cluster.run_dev("down")
-        cluster.set_pool_key("capacity", "2G")
-        cluster.set_pool_key("data_disk_size", None)
-        result = cluster.run_dev("up", check=False)
+        set_pool_key(cluster, "capacity", "2G")
+        set_pool_key(cluster, "data_disk_size", None)
+        result = cluster.run_dev("up", expected_status=None)
         if result.returncode != 0:
             print(f"the controllers refused the capacity: {result.stderr.strip()}")
             return 0
-        result = cluster.run("disk", "grow", POOL, check=False)
+        result = cluster.run("disk", "grow", POOL, expected_status=None)
         print(f"disk grow exits with {result.returncode}: {result.stderr.strip()}")
         cluster.create_volume("database", VOLUME_SIZE)
         data = os.urandom(WRITE_SIZE)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         written_size = 0
         while written_size < VOLUME_SIZE and not cluster.get_pool()["checkpoint_obstacle"]:
             offsets = range(written_size, written_size + BATCH_SIZE, WRITE_SIZE)
@@ -49,8 +54,9 @@ def main():
         if written_size == VOLUME_SIZE:
             print(f"all {VOLUME_SIZE // MIB} MiB were written")
             return 0
-        for command in (("disk", "grow", POOL), ("volume", "delete", "database", "--force")):
-            result = cluster.run(*command, check=False)
+        for command in (("disk", "grow", POOL),
+                        ("volume", "delete", "database", "--force", "--purge")):
+            result = cluster.run(*command, expected_status=None)
             print(f"{' '.join(command)} exits with {result.returncode}: {result.stderr.strip()}")
         time.sleep(10)
         pool = cluster.get_pool()

@@ -12,7 +12,13 @@ import sys
 import time
 
 import nbd
-from store_support import KIB, MIB, POOL, Cluster, SetupError, run_script
+
+from harness.attachment import Attachment
+from harness.cluster import POOL
+from harness.failing_data_disks import mount_failing_disks
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 VOLUME_SIZE = 8 * MIB
 READ_SIZE = 256 * KIB
@@ -35,12 +41,12 @@ def count_read_errors(handle):
 
 
 def main():
-    with Cluster("64M", "16M", {"store.read_cache_size": "0"}) as cluster:
-        cluster.mount_failing_disks()
+    with start_store_cluster("64M", "16M", {"store.read_cache_size": "0"}) as cluster:
+        mount_failing_disks(cluster)
         cluster.create_volume("records", "8M")
-        handle = cluster.attach("records").handle
+        handle = Attachment(cluster, "records").handle
         handle.pwrite(os.urandom(VOLUME_SIZE), 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run("disk", "fail", FAILED_DISK)
         if "--control" in sys.argv:
             cluster.run_dev("kill", "pair0-shelf0")
@@ -51,8 +57,8 @@ def main():
             raise SetupError("reads fail before the replacement")
         time.sleep(1)
         print(cluster.run("disk", "list").stdout.count("unreadable"), "disks are unreadable")
-        os.unlink(cluster.get_disk_path(1, 0))
-        result = cluster.run("disk", "replace", FAILED_DISK, check=False)
+        os.unlink(get_disk_path(cluster, 1, 0))
+        result = cluster.run("disk", "replace", FAILED_DISK, expected_status=None)
         print(f"disk replace exits with {result.returncode}: {result.stdout}{result.stderr}")
         if result.returncode != 0:
             return 0

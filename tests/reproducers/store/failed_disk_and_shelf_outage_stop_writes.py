@@ -10,7 +10,11 @@ import os
 import random
 import sys
 
-from store_support import KIB, MIB, POOL, Cluster, SetupError, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.cluster import POOL
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 VOLUME_SIZE = 455 * MIB
 WRITE_SIZE = 64 * KIB
@@ -27,12 +31,12 @@ def write_volume(handle, is_random=True):
 
 
 def main():
-    with Cluster("512M", "16M", data_disks_per_shelf=4) as cluster:
+    with start_store_cluster("512M", "16M", data_disks_per_shelf=4) as cluster:
         cluster.create_volume("records", VOLUME_SIZE)
-        handle = cluster.attach("records").handle
+        handle = Attachment(cluster, "records").handle
         if not write_volume(handle, is_random=False):
             raise SetupError("the first pass stalled")
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         if "--control" not in sys.argv:
             cluster.run("disk", "fail", f"pair0-shelf0/{POOL}-data0")
         if not write_volume(handle):

@@ -12,21 +12,27 @@ import sys
 import time
 
 import nbd
-from store_support import MIB, POOL, Cluster, run_script
+
+from harness.attachment import Attachment
+from harness.cluster import POOL
+from harness.failing_data_disks import mount_failing_disks
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import MIB
 
 
 def main():
-    with Cluster(
+    with start_store_cluster(
         "128M",
         "16M",
         {"journal.sync": "true", "watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"},
     ) as cluster:
-        cluster.mount_failing_disks()
+        mount_failing_disks(cluster)
         cluster.create_volume("database", "4M")
         contents = os.urandom(4 * MIB)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         handle.pwrite(contents, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run("disk", "fail", f"pair0-shelf1/{POOL}-data0")
         markers = {
             "1-0.read": "",
@@ -45,7 +51,7 @@ def main():
                 while not handle.aio_command_completed(cookie):
                     handle.poll(200)
                     if time.monotonic() > deadline:
-                        print(cluster.run("disk", "list", check=False).stdout)
+                        print(cluster.run("disk", "list", expected_status=None).stdout)
                         print("BUG: a read hangs for 30 s with one failed and one frozen data disk")
                         return 1
                 if buffer.to_bytearray() != contents:

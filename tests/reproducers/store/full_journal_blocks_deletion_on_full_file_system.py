@@ -10,7 +10,10 @@ import os
 import subprocess
 import sys
 
-from store_support import KIB, MIB, Cluster, SetupError, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import start_store_cluster
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 
 def mount_small_file_system(directory):
@@ -27,13 +30,13 @@ def run_case(cluster):
     block = data if "--control" in sys.argv else data[:4096]
     cluster.create_volume("scratch", "64M")
     cluster.create_volume("database", "200M")
-    with cluster.attach("scratch") as handle:
+    with Attachment(cluster, "scratch") as handle:
         write_ranges(handle, ((offset, data) for offset in range(0, 64 * MIB, len(data))), 20)
-    handle = cluster.attach("database").handle
+    handle = Attachment(cluster, "database").handle
     write_ranges(handle, ((offset, block) for offset in range(0, 200 * MIB, len(block))), 8)
     if "No space left" not in cluster.get_pool()["checkpoint_obstacle"]:
         raise SetupError("the file systems are not full")
-    result = cluster.run("volume", "delete", "scratch", check=False)
+    result = cluster.run("volume", "delete", "scratch", expected_status=None)
     write_count, is_complete = write_ranges(handle, [(0, data)] * 8, 20)
     if is_complete:
         print("the writes resumed after the deletion")
@@ -46,7 +49,7 @@ def run_case(cluster):
 
 
 def main():
-    with Cluster("1G", "16M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("1G", "16M", {"journal.sync": "true"}) as cluster:
         directories = [f"{cluster.directory}/pair0-shelf{index}" for index in range(3)]
         cluster.run_dev("down")
         try:
@@ -55,7 +58,7 @@ def main():
             cluster.run_dev("up")
             return run_case(cluster)
         finally:
-            cluster.run_dev("down", check=False)
+            cluster.run_dev("down", expected_status=None)
             subprocess.run(["umount", "--lazy", *directories])
 
 

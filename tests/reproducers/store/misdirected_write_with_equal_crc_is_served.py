@@ -11,7 +11,11 @@ import struct
 import sys
 import zlib
 
-from store_support import POOL, Cluster, SetupError, run_script, wait_until
+from harness.attachment import Attachment
+from harness.cluster import POOL
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
 TAG = struct.Struct("<QQ")  # The block's index and version.
@@ -36,7 +40,7 @@ def update_crc32c(state, data):
 PREFIX_STATE = update_crc32c(0xFFFFFFFF, PREFIX)
 
 
-def make_block(index, version):
+def make_versioned_block(index, version):
     tag = TAG.pack(index, version)
     if "--control" in sys.argv:
         checksum = zlib.crc32(PREFIX + tag)
@@ -48,7 +52,7 @@ def make_block(index, version):
 def replace_block(cluster, block, other_block):
     for shelf_index in range(3):
         for disk_index in range(2):
-            with open(cluster.get_disk_path(shelf_index, disk_index), "r+b") as disk:
+            with open(get_disk_path(cluster, shelf_index, disk_index), "r+b") as disk:
                 offset = disk.read().find(block)
                 if offset >= 0:
                     disk.seek(offset)
@@ -58,16 +62,16 @@ def replace_block(cluster, block, other_block):
 
 
 def main():
-    with Cluster("64M", "16M", {"encryption.enabled": "false"}) as cluster:
+    with start_store_cluster("64M", "16M", {"encryption.enabled": "false"}) as cluster:
         cluster.create_volume("database", "1M")
-        with cluster.attach("database") as handle:
-            handle.pwrite(b"".join(make_block(index, 1) for index in range(256)), 0)
-            cluster.wait_for_checkpoint()
-            replace_block(cluster, make_block(100, 1), make_block(7, 1))
+        with Attachment(cluster, "database") as handle:
+            handle.pwrite(b"".join(make_versioned_block(index, 1) for index in range(256)), 0)
+            wait_for_next_checkpoint(cluster)
+            replace_block(cluster, make_versioned_block(100, 1), make_versioned_block(7, 1))
             cluster.run("disk", "scrub", POOL)
             wait_until(lambda: cluster.get_pool()["completed_scrub_count"] > 0, "the scrub ends")
             block = handle.pread(BLOCK_SIZE, 100 * BLOCK_SIZE)
-        if block == make_block(100, 1):
+        if block == make_versioned_block(100, 1):
             print("the block was repaired")
             return 0
         print(

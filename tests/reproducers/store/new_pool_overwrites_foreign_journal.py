@@ -7,16 +7,17 @@ The resync and later writes overwrite the other installation's records.
 
 --control creates a volume first, which appends a record with a random incarnation.
 """
-import os
 import re
 import shutil
 import sys
 from pathlib import Path
 
-import store_support
-from store_support import MIB, Cluster, run_script
-
-from harness.releases import build_release
+from harness.attachment import Attachment
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.releases import FIRST_RELEASE
+from harness.reproducer import make_cluster, run_script
+from harness.stored_clusters import load_cluster, make_pattern
+from harness.units import MIB
 
 OWNER_NODES = ("pair0-a-watchdog", "pair0-a")
 PARTNER_NODES = ("pair0-b-watchdog", "pair0-b")
@@ -25,22 +26,21 @@ HEADER_SIZE = 4096
 
 def write_volume(cluster):
     cluster.create_volume("database", "4M")
-    with cluster.attach("database") as handle:
-        handle.pwrite(os.urandom(MIB), 0)
+    with Attachment(cluster, "database") as handle:
+        handle.pwrite(make_pattern(cluster.binary, MIB), 0)
+
+
+def write_journal(released):
+    released.start(pool_size="32M", journal_size="16M")
+    write_volume(released)
+    released.run_dev("kill", *PARTNER_NODES, *OWNER_NODES)
 
 
 def create_foreign_journal():
     """Return the contents of a journal of release 0.1.0 that holds writes."""
-    current_binary = store_support.BINARY
-    store_support.BINARY = str(build_release("0.1.0") / "pairstore")
-    cluster = Cluster("32M", "16M")
-    cluster.options = ["--pool-size", "32M", "--journal-size", "16M"]
-    with cluster:
-        write_volume(cluster)
-        cluster.run_dev("kill", *PARTNER_NODES, *OWNER_NODES)
-        journal = Path(cluster.directory, "pair0-b", "journal").read_bytes()
-    store_support.BINARY = current_binary
-    return journal
+    with make_cluster() as cluster:
+        load_cluster(cluster, FIRST_RELEASE, write_journal)
+        return (cluster.directory / "pair0-b" / "journal").read_bytes()
 
 
 def recreate_without_managers(cluster):
@@ -58,12 +58,12 @@ def main():
     foreign_journal = create_foreign_journal()
     # The first region is that of the pool of pair0-a.
     foreign_ring = foreign_journal[HEADER_SIZE:len(foreign_journal) // 2]
-    with Cluster("32M", "16M") as cluster:
+    with start_store_cluster("32M", "16M") as cluster:
         recreate_without_managers(cluster)
         cluster.wait_for_pool(mirror_state="in_sync")
         if "--control" in sys.argv:
             cluster.create_volume("control", "4M")
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run_dev("kill", *PARTNER_NODES)
         cluster.wait_for_pool(mirror_state="stale")
         directory = Path(cluster.directory, "pair0-b")

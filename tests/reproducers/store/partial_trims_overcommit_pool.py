@@ -10,7 +10,11 @@ space, and the checkpoint of the writes allocates them again.
 import sys
 
 import nbd
-from store_support import KIB, MIB, Cluster, SetupError, run_script, write_ranges
+
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 CAPACITY = 64 * MIB
 RESERVED_SIZE = 44 * MIB
@@ -41,14 +45,14 @@ def write_sectors(handle):
 
 
 def main():
-    with Cluster(f"{CAPACITY // MIB}M", "256M") as cluster:
-        cluster.create_volume("reserved", RESERVED_SIZE, "--reserve")
+    with start_store_cluster(f"{CAPACITY // MIB}M", "256M") as cluster:
+        cluster.create_volume("reserved", RESERVED_SIZE, options=["--reserve"])
         cluster.create_volume("trimmed", CAPACITY)
         cluster.create_volume("filler", CAPACITY)
-        with cluster.attach("trimmed") as trimmed, cluster.attach("filler") as filler:
+        with Attachment(cluster, "trimmed") as trimmed, Attachment(cluster, "filler") as filler:
             write_sectors(trimmed)
             fill_offset = fill_pool(filler, 0)
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
             cluster.run_dev("throttle", *SHELVES, "--rate", "16K")
             for offset in BLOCK_OFFSETS:
                 trimmed.trim(len(SECTOR), offset + TRIM_OFFSET)
@@ -59,7 +63,7 @@ def main():
             cluster.run_dev("throttle", *SHELVES, "--rate", "0")
             while filler.aio_in_flight():
                 filler.poll(-1)
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
         pool = cluster.get_pool()
         excess_bytes = pool["used_bytes"] + pool["reserved_bytes"] - CAPACITY
         print(f"used and reserved space exceed the capacity by {excess_bytes} bytes")

@@ -10,18 +10,22 @@ import os
 import sys
 
 import nbd
-from store_support import MIB, Cluster, SetupError, run_script
+
+from harness.attachment import Attachment
+from harness.pool_disks import set_pool_key, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import MIB
 
 
 def main():
-    with Cluster("64M", "16M") as cluster:
+    with start_store_cluster("64M", "16M") as cluster:
         if "--control" not in sys.argv:
             cluster.run_dev("down")
-            cluster.set_pool_key("data_disk_size", None)
-            cluster.set_pool_key("capacity", "256M")
+            set_pool_key(cluster, "data_disk_size", None)
+            set_pool_key(cluster, "capacity", "256M")
             cluster.run_dev("up")
         cluster.create_volume("images", "120M")
-        handle = cluster.attach("images").handle
+        handle = Attachment(cluster, "images").handle
         try:
             for offset in range(0, 120 * MIB, MIB):
                 handle.pwrite(os.urandom(MIB), offset)
@@ -32,7 +36,7 @@ def main():
             print("no write was refused")
             return 0
         handle.trim(4 * MIB, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         pool = cluster.get_pool()
         print(
             f"4 MiB below the first ENOSPC: {pool['used_bytes'] // MIB} of "

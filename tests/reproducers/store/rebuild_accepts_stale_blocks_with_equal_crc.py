@@ -14,7 +14,11 @@ import sys
 import time
 import zlib
 
-from store_support import MIB, POOL, Cluster, SetupError, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.cluster import POOL
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import MIB
 
 BLOCK_SIZE = 4096
 VOLUME_SIZE = 56 * MIB
@@ -41,7 +45,7 @@ def update_crc32c(state, data):
 PREFIX_STATE = update_crc32c(0xFFFFFFFF, PREFIX)
 
 
-def make_block(index, version):
+def make_versioned_block(index, version):
     tag = TAG.pack(index, version)
     if "--control" in sys.argv:
         checksum = zlib.crc32(PREFIX + tag)
@@ -54,7 +58,8 @@ def write_volume(handle, version):
     ranges = (
         (
             first * BLOCK_SIZE,
-            b"".join(make_block(first + index, version) for index in range(BLOCKS_PER_WRITE)),
+            b"".join(make_versioned_block(first + index,
+                                          version) for index in range(BLOCKS_PER_WRITE)),
         )
         for first in range(0, VOLUME_SIZE // BLOCK_SIZE, BLOCKS_PER_WRITE)
     )
@@ -69,33 +74,35 @@ def find_wrong_blocks(handle, version):
         contents[offset:offset + BLOCK_SIZE] for offset in range(0, VOLUME_SIZE, BLOCK_SIZE)
     )
     return [
-        (index, block) for index, block in enumerate(blocks) if block != make_block(index, version)
+        (index, block) for index,
+        block in enumerate(blocks) if block != make_versioned_block(index, version)
     ]
 
 
 def main():
-    with Cluster("64M", "16M", {"encryption.enabled": "false", "journal.sync": "true"}) as cluster:
+    with start_store_cluster("64M", "16M",
+                             {"encryption.enabled": "false", "journal.sync": "true"}) as cluster:
         cluster.create_volume("database", VOLUME_SIZE)
-        with cluster.attach("database") as handle:
+        with Attachment(cluster, "database") as handle:
             for version in (1, 2, 3):
                 write_volume(handle, version)
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
             cluster.run_dev("kill", "pair0-shelf0")
             write_volume(handle, 4)
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
             if find_wrong_blocks(handle, 4):
                 print("BUG: wrong blocks while the shelf is down")
                 return 1
             cluster.run_dev("start", "pair0-shelf0")
             time.sleep(2)
             cluster.wait_for_pool(degraded_bytes=0, failed_disk_count=0)
-            cluster.wait_for_checkpoint()
+            wait_for_next_checkpoint(cluster)
             wrong_blocks = find_wrong_blocks(handle, 4)
         if not wrong_blocks:
             print("every block has its latest write")
             return 0
         cluster.run_dev("down")
-        print(f"check: {cluster.run('check', POOL, check=False).stdout.strip()[:200]}")
+        print(f"check: {cluster.run('check', POOL, expected_status=None).stdout.strip()[:200]}")
         index, block = wrong_blocks[0]
         found_index, found_version = TAG.unpack_from(block, len(PREFIX))
         print(

@@ -10,29 +10,32 @@ import os
 import sys
 import time
 
-from store_support import MIB, Cluster, run_script
+from harness.attachment import Attachment
+from harness.pool_disks import start_store_cluster
+from harness.reproducer import run_script
+from harness.units import MIB
 
 VOLUME_SIZE = 24 * MIB
 
 
-def fill_volume(cluster, name):
-    with cluster.attach(name) as handle:
+def fill_blocks(cluster, name):
+    with Attachment(cluster, name) as handle:
         for offset in range(0, VOLUME_SIZE, MIB):
             handle.pwrite(os.urandom(MIB), offset)
 
 
 def main():
-    with Cluster("64M", "16M") as cluster:
+    with start_store_cluster("64M", "16M") as cluster:
         cluster.create_volume("database", VOLUME_SIZE)
-        fill_volume(cluster, "database")
+        fill_blocks(cluster, "database")
         if "--control" in sys.argv:
             cluster.create_volume("copy", VOLUME_SIZE)
         else:
             cluster.run("volume", "clone", "copy", "--from", "database")
-        fill_volume(cluster, "copy")
+        fill_blocks(cluster, "copy")
         cluster.wait_for_pool(used_bytes=2 * VOLUME_SIZE)
         for _ in range(8):
-            result = cluster.run("volume", "reserve", "database", check=False)
+            result = cluster.run("volume", "reserve", "database", expected_status=None)
             if result.returncode == 0:
                 print("the volume is reserved")
                 return 0

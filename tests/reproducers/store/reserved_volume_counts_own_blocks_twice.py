@@ -11,25 +11,29 @@ import os
 import sys
 
 import nbd
-from store_support import MIB, Cluster, run_script
+
+from harness.attachment import Attachment
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import MIB
 
 
 def main():
-    with Cluster("64M", "16M") as cluster:
+    with start_store_cluster("64M", "16M") as cluster:
         data = os.urandom(MIB)
-        cluster.create_volume("database", "30M", "--reserve")
-        with cluster.attach("database") as handle:
+        cluster.create_volume("database", "30M", options=["--reserve"])
+        with Attachment(cluster, "database") as handle:
             for index in range(30):
                 handle.pwrite(data, index * MIB)
         cluster.run("volume", "clone", "test", "--from", "database")
         if "--control" in sys.argv:
-            cluster.run("volume", "delete", "test")
+            cluster.run("volume", "delete", "test", "--purge")
         else:
-            with cluster.attach("test") as handle:
+            with Attachment(cluster, "test") as handle:
                 handle.trim(30 * MIB, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.create_volume("imaging", "32M")
-        with cluster.attach("imaging") as handle:
+        with Attachment(cluster, "imaging") as handle:
             for index in range(32):
                 try:
                     handle.pwrite(data, index * MIB)

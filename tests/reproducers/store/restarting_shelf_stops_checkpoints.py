@@ -13,7 +13,10 @@ import sys
 import threading
 import time
 
-from store_support import KIB, MIB, Cluster, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import KIB, MIB
 
 VOLUME_SIZE = 200 * MIB
 WRITE_SIZE = 64 * KIB
@@ -32,7 +35,7 @@ def restart_shelf_repeatedly(cluster, stop_event):
 
 
 def main():
-    with Cluster(
+    with start_store_cluster(
         "256M",
         "256M",
         {"journal.sync": "true", "watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"},
@@ -40,10 +43,10 @@ def main():
         cluster.create_volume("database", VOLUME_SIZE)
         data = os.urandom(WRITE_SIZE)
         offsets = range(0, VOLUME_SIZE, WRITE_SIZE)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         write_ranges(handle, ((offset, data) for offset in offsets), 20)
         write_ranges(handle, ((random.choice(offsets), data) for _ in range(4000)), 20)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         cluster.run_dev("throttle", *SHELVES, "--rate", "10M")
         stop_event = threading.Event()
         thread = threading.Thread(target=restart_shelf_repeatedly, args=(cluster, stop_event))

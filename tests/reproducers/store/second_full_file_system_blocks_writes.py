@@ -12,7 +12,10 @@ import os
 import subprocess
 import sys
 
-from store_support import KIB, MIB, Cluster, SetupError, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import start_store_cluster
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 DATA = os.urandom(256 * KIB)
 
@@ -36,13 +39,13 @@ def run_case(cluster):
     scratch_volumes = ["scratch1", "scratch2"]
     for name in scratch_volumes:
         cluster.create_volume(name, "48M")
-        with cluster.attach(name) as handle:
+        with Attachment(cluster, name) as handle:
             write_ranges(handle, ((offset, DATA) for offset in range(0, 48 * MIB, len(DATA))), 20)
     cluster.create_volume("database", "400M")
-    handle = cluster.attach("database").handle
+    handle = Attachment(cluster, "database").handle
     for name in scratch_volumes[:1] if "--control" in sys.argv else scratch_volumes:
         fill_file_systems(cluster, handle)
-        result = cluster.run("volume", "delete", name, check=False)
+        result = cluster.run("volume", "delete", name, expected_status=None)
         if not write_ranges(handle, [(0, DATA)] * 8, 20)[1]:
             print(f"BUG: the writes stay blocked after `volume delete {name}`, which exited with"
                   f" {result.returncode}: {cluster.get_pool()['checkpoint_obstacle']}")
@@ -52,7 +55,7 @@ def run_case(cluster):
 
 
 def main():
-    with Cluster("1G", "16M", {"journal.sync": "true"}) as cluster:
+    with start_store_cluster("1G", "16M", {"journal.sync": "true"}) as cluster:
         directories = [f"{cluster.directory}/pair0-shelf{index}" for index in range(3)]
         cluster.run_dev("down")
         try:
@@ -61,7 +64,7 @@ def main():
             cluster.run_dev("up")
             return run_case(cluster)
         finally:
-            cluster.run_dev("down", check=False)
+            cluster.run_dev("down", expected_status=None)
             subprocess.run(["umount", "--lazy", *directories])
 
 

@@ -11,7 +11,10 @@ import os
 import sys
 import time
 
-from store_support import KIB, MIB, Cluster, SetupError, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 WRITE_SIZE = 64 * KIB
 WRITE_COUNT = 512
@@ -21,7 +24,7 @@ def damage_block(cluster, block):
     """Change one byte of the disk block with these contents. Return the index of its shelf."""
     for shelf_index in range(3):
         for disk_index in range(2):
-            with open(cluster.get_disk_path(shelf_index, disk_index), "r+b") as disk:
+            with open(get_disk_path(cluster, shelf_index, disk_index), "r+b") as disk:
                 offset = disk.read().find(block)
                 if offset >= 0:
                     disk.seek(offset)
@@ -32,14 +35,15 @@ def damage_block(cluster, block):
 
 def main():
     # Encryption is off only so that the script can find the block in the disk files.
-    with Cluster("128M", "16M", {"encryption.enabled": "false", "journal.sync": "true"}) as cluster:
+    with start_store_cluster("128M", "16M",
+                             {"encryption.enabled": "false", "journal.sync": "true"}) as cluster:
         cluster.create_volume("imaging", "8M")
         cluster.create_volume("database", "1M")
         contents = os.urandom(8 * MIB)
-        imaging = cluster.attach("imaging")
+        imaging = Attachment(cluster, "imaging")
         imaging.handle.pwrite(contents, 0)
-        database = cluster.attach("database").handle
-        cluster.wait_for_checkpoint()
+        database = Attachment(cluster, "database").handle
+        wait_for_next_checkpoint(cluster)
         shelf_index = damage_block(cluster, contents[MIB:MIB + 4096])
         stopped_shelf = f"pair0-shelf{(shelf_index + 1) % 3}"
         cluster.run_dev("kill", stopped_shelf)

@@ -10,17 +10,17 @@ later owner aborts too. No fault is injected.
 --control takes no snapshots between the rounds.
 """
 import os
-import pathlib
 import struct
 import sys
 import time
 
-from store_support import KIB, MIB, Cluster, run_script, wait_until
-
-from harness import cluster as harness_cluster
 from harness.native_protocol import (COMMAND_OPCODE, WRITE_OPCODE, HostRequest, encode_field,
                                      open_session)
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
 from harness.snapshot_history import encode_snapshot_creation, encode_volume_creation
+from harness.units import KIB, MIB
+from harness.waiting import wait_until
 
 ZERO_OPCODE = 3
 CLONE_COUNT = 8000
@@ -42,7 +42,7 @@ def is_checkpointed(cluster):
 
 
 def send_requests(cluster):
-    with open_session(harness_cluster.Cluster(pathlib.Path(cluster.directory))) as execute:
+    with open_session(cluster) as execute:
 
         def run_commands(commands):
             execute(HostRequest(COMMAND_OPCODE, command) for command in commands)
@@ -59,7 +59,7 @@ def send_requests(cluster):
             encode_field(6, encode_field(1, f"clone{index}") + encode_field(2, "template"))
             for index in range(CLONE_COUNT)
         )
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         if "--throttle" in sys.argv:
             cluster.run_dev("throttle", *SHELVES, "--rate", "100K")
         write_blocks(OTHER_ID, range(0, 4 * MIB, 256 * KIB), 256 * KIB)
@@ -77,7 +77,7 @@ def send_requests(cluster):
 
 
 def main():
-    with Cluster(
+    with start_store_cluster(
         "1G", "256M", {"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"}
     ) as cluster:
         try:
@@ -96,7 +96,7 @@ def main():
             return 0
         for _ in range(2):
             time.sleep(6)
-            cluster.run_dev("start", "pair0-a", "pair0-b", check=False)
+            cluster.run_dev("start", "pair0-a", "pair0-b", expected_status=None)
         time.sleep(10)
         aborts = list_aborts(cluster)
         print(

@@ -13,7 +13,11 @@ import sys
 import time
 
 import nbd
-from store_support import GIB, KIB, Cluster, run_script, write_ranges
+
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import start_store_cluster
+from harness.reproducer import run_script
+from harness.units import GIB, KIB
 
 BLOCK_COUNT = 7372  # 90% of 32 MiB
 STRIDE = 256 * KIB
@@ -31,13 +35,13 @@ def trim_volume(handle, size):
 
 
 def main():
-    with Cluster("32M", "16M") as cluster:
+    with start_store_cluster("32M", "16M") as cluster:
         size = BLOCK_COUNT * STRIDE
         data = os.urandom(4096)
         cluster.create_volume("template", size)
-        cluster.create_volume("database", "4K", "--reserve")
-        database = cluster.attach("database").handle
-        with cluster.attach("template") as handle:
+        cluster.create_volume("database", "4K", options=["--reserve"])
+        database = Attachment(cluster, "database").handle
+        with Attachment(cluster, "template") as handle:
             write_ranges(handle, ((index * STRIDE, data) for index in range(BLOCK_COUNT)), 20)
         cluster.run("snapshot", "create", "template@base")
         for clone_count in range(1, MAX_CLONE_COUNT + 1):
@@ -51,14 +55,14 @@ def main():
                     "template@base",
                     "--timeout",
                     "5s",
-                    check=False,
+                    expected_status=None,
                 ).returncode
                 != 0
             ):
                 break
             if "--control" not in sys.argv:
                 try:
-                    with cluster.attach(name) as handle:
+                    with Attachment(cluster, name) as handle:
                         if not trim_volume(handle, size):
                             break
                 except nbd.Error as error:
@@ -81,15 +85,16 @@ def main():
                     "delete",
                     f"clone{deleted_count + 1}",
                     "--force",
+                    "--purge",
                     "--timeout",
                     "3s",
-                    check=False,
+                    expected_status=None,
                 ).returncode
                 == 0
             ):
                 deleted_count += 1
             print(f"{deleted_count} clones could be deleted; taking the pool over")
-            cluster.run("takeover", "pair0-a", "--ignore-host-paths", check=False)
+            cluster.run("takeover", "pair0-a", "--ignore-host-paths", expected_status=None)
         write_count, is_complete = write_ranges(database, ((0, data) for _ in range(5000)), 20)
         if is_complete:
             print("a reserved volume completed 5000 overwrites")

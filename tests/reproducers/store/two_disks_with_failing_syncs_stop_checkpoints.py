@@ -11,7 +11,11 @@ import os
 import sys
 import time
 
-from store_support import KIB, Cluster, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.failing_data_disks import mount_failing_disks
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import KIB
 
 WRITE_SIZE = 64 * KIB
 WRITE_COUNT = 512
@@ -19,17 +23,17 @@ DURATION = 45
 
 
 def main():
-    with Cluster(
+    with start_store_cluster(
         "128M",
         "16M",
         {"journal.sync": "true", "watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"},
     ) as cluster:
-        cluster.mount_failing_disks()
+        mount_failing_disks(cluster)
         cluster.create_volume("database", "1M")
         data = os.urandom(WRITE_SIZE)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         handle.pwrite(data, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         operation = "write" if "--control" in sys.argv else "fsync"
         for name in ("0-0", "1-0"):
             open(f"{cluster.directory}/backing/{name}.{operation}", "w").close()

@@ -13,7 +13,11 @@ import random
 import sys
 import time
 
-from store_support import KIB, MIB, POOL, Cluster, run_script, write_ranges
+from harness.attachment import Attachment, write_ranges
+from harness.cluster import POOL
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import KIB, MIB
 
 VOLUME_SIZE = 192 * MIB
 MAX_WRITE_COUNT = 400_000
@@ -21,14 +25,15 @@ MAX_WRITE_COUNT = 400_000
 
 def main():
     failed_count = 3 if "--control" in sys.argv else 2
-    with Cluster("256M", "512M", data_disks_per_shelf=5) as cluster:
-        cluster.create_volume("database", VOLUME_SIZE, "--reserve")
+    with start_store_cluster("256M", "512M", data_disks_per_shelf=5) as cluster:
+        cluster.create_volume("database", VOLUME_SIZE, options=["--reserve"])
         data = os.urandom(256 * KIB)
-        handle = cluster.attach("database").handle
+        handle = Attachment(cluster, "database").handle
         write_ranges(handle, ((offset, data) for offset in range(0, VOLUME_SIZE, len(data))), 30)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         for index in range(failed_count):
-            result = cluster.run("disk", "fail", f"pair0-shelf0/{POOL}-data{index}", check=False)
+            result = cluster.run("disk", "fail", f"pair0-shelf0/{POOL}-data{index}",
+                                 expected_status=None)
             if result.returncode != 0:
                 print(f"disk fail was refused: {result.stderr.strip()}")
                 return 0

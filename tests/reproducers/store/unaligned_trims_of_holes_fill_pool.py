@@ -9,7 +9,11 @@ full, and the first write of another volume gets ENOSPC.
 import sys
 
 import nbd
-from store_support import KIB, MIB, Cluster, run_script
+
+from harness.attachment import Attachment
+from harness.pool_disks import start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import run_script
+from harness.units import KIB, MIB
 
 TRIM_SIZE = 64 * KIB
 TRIM_COUNT = 4200
@@ -17,15 +21,15 @@ TRIM_COUNT = 4200
 
 def main():
     first_offset = 512 * (64 if "--control" in sys.argv else 63)
-    with Cluster("16M", "8M") as cluster:
+    with start_store_cluster("16M", "8M") as cluster:
         cluster.create_volume("empty", "1G")
         cluster.create_volume("database", "4M")
-        with cluster.attach("empty") as handle:
+        with Attachment(cluster, "empty") as handle:
             for index in range(TRIM_COUNT):
                 handle.trim(TRIM_SIZE, first_offset + 2 * index * TRIM_SIZE)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         print(f"{cluster.get_pool()['used_bytes']} bytes are used before any write")
-        with cluster.attach("database") as handle:
+        with Attachment(cluster, "database") as handle:
             try:
                 handle.pwrite(b"d" * (4 * MIB), 0)
             except nbd.Error as error:

@@ -12,7 +12,12 @@ import sys
 import time
 
 import nbd
-from store_support import KIB, MIB, Cluster, SetupError, run_script
+
+from harness.attachment import Attachment
+from harness.failing_data_disks import mount_failing_disks
+from harness.pool_disks import get_disk_path, start_store_cluster, wait_for_next_checkpoint
+from harness.reproducer import SetupError, run_script
+from harness.units import KIB, MIB
 
 VOLUME_SIZE = 8 * MIB
 READ_SIZE = 256 * KIB
@@ -39,20 +44,20 @@ def list_read_failures(handle, contents):
 def restart_shelf(cluster, source_suffix, destination_suffix):
     cluster.run_dev("kill", "pair0-shelf1")
     for disk_index in range(0 if "--control" in sys.argv else 2):
-        path = cluster.get_disk_path(1, disk_index)
+        path = get_disk_path(cluster, 1, disk_index)
         os.rename(path + source_suffix, path + destination_suffix)
     cluster.run_dev("start", "pair0-shelf1")
     time.sleep(5)
 
 
 def main():
-    with Cluster("64M", "16M", {"store.read_cache_size": "0"}) as cluster:
-        cluster.mount_failing_disks()
+    with start_store_cluster("64M", "16M", {"store.read_cache_size": "0"}) as cluster:
+        mount_failing_disks(cluster)
         cluster.create_volume("records", "8M")
-        handle = cluster.attach("records").handle
+        handle = Attachment(cluster, "records").handle
         contents = os.urandom(VOLUME_SIZE)
         handle.pwrite(contents, 0)
-        cluster.wait_for_checkpoint()
+        wait_for_next_checkpoint(cluster)
         for disk_index in range(2):
             open(f"{cluster.directory}/backing/0-{disk_index}.read", "w").close()
         if list_read_failures(handle, contents):

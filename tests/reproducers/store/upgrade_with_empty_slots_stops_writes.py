@@ -10,46 +10,43 @@ writes stop.
 """
 import os
 import random
-import sys
 
-import store_support
-from store_support import KIB, MIB, Cluster, SetupError, run_script, write_ranges
-
-from harness.releases import THIRD_RELEASE, build_release
+from harness.attachment import Attachment, write_ranges
+from harness.pool_disks import erase_pools, get_disk_path
+from harness.releases import THIRD_RELEASE
+from harness.reproducer import IS_CONTROL, SetupError, make_cluster, run_script
+from harness.stored_clusters import load_cluster, make_pattern
+from harness.units import KIB, MIB
 
 CAPACITY = 64 * MIB
 DISK_COUNT = 8
-EMPTY_SLOT_INDEXES = () if "--control" in sys.argv else range(4, DISK_COUNT)
 WRITE_SIZE = 64 * KIB
-DATA = os.urandom(WRITE_SIZE)
-
-
-class ClusterWithEmptySlots(Cluster):
-    def run_dev(self, command, *arguments, check=True):
-        # The shelf cannot open a directory as a disk.
-        if command == "up" and not arguments:
-            for slot_index in EMPTY_SLOT_INDEXES:
-                os.makedirs(self.get_disk_path(0, slot_index), exist_ok=True)
-        return super().run_dev(command, *arguments, check=check)
+DATA = make_pattern("data", WRITE_SIZE)
 
 
 def overwrite_volume(cluster):
     """Return False after a stall of 20 s."""
     offsets = list(range(0, CAPACITY, WRITE_SIZE))
     random.shuffle(offsets)
-    with cluster.attach("database") as handle:
+    with Attachment(cluster, "database") as handle:
         return write_ranges(handle, ((offset, DATA) for offset in offsets), 20)[1]
 
 
+def fill_pool_with_empty_slots(released, installed_count):
+    released.start(pool_size=f"{CAPACITY // MIB}M", journal_size="8M")
+    erase_pools(released, DISK_COUNT)
+    for slot_index in range(installed_count, DISK_COUNT):
+        os.makedirs(get_disk_path(released, 0, slot_index))  # The shelf cannot open it as a disk.
+    released.run_dev("up")
+    released.create_volume("database", CAPACITY)
+    if not overwrite_volume(released):
+        raise SetupError("release b565d36 did not complete the writes")
+
+
 def main():
-    new_binary = store_support.BINARY
-    store_support.BINARY = str(build_release(THIRD_RELEASE) / "pairstore")
-    with ClusterWithEmptySlots(f"{CAPACITY // MIB}M", "8M", {}, DISK_COUNT) as cluster:
-        cluster.create_volume("database", CAPACITY)
-        if not overwrite_volume(cluster):
-            raise SetupError("release b565d36 did not complete the writes")
-        cluster.run_dev("down")
-        store_support.BINARY = new_binary
+    with make_cluster() as cluster:
+        load_cluster(cluster, THIRD_RELEASE, fill_pool_with_empty_slots,
+                     DISK_COUNT if IS_CONTROL else 4)
         cluster.run_dev("up")
         if all(overwrite_volume(cluster) for _ in range(2)):
             print("all overwrites completed")

@@ -12,7 +12,11 @@ import threading
 import time
 
 import nbd
-from pair_support import MACHINES, Pair, Subnet, run_script, wait_until
+
+from harness.deployed_pair import MACHINES, Pair
+from harness.network import Subnet
+from harness.reproducer import run_script
+from harness.waiting import poll_until
 
 POOL_COUNT = 8
 MAX_TAKEOVER_SECONDS = 15
@@ -66,7 +70,7 @@ def run_case(is_control):
             )
             return count >= POOL_COUNT
 
-        is_complete = wait_until(has_taken_all_pools, 60)
+        is_complete = poll_until(has_taken_all_pools, 60)
         is_late = not is_complete or takeover_times[-1] > MAX_TAKEOVER_SECONDS
         print(
             f"{'BUG' if is_late else 'OK'}: the partner took {len(takeover_times)} of {POOL_COUNT} "

@@ -17,7 +17,11 @@ import sys
 import uuid
 
 import nbd
-from pair_support import CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, run_script, wait_until
+
+from harness.deployed_pair import CONTROLLERS, WATCHDOGS, Pair
+from harness.network import Subnet
+from harness.reproducer import SetupError, run_script
+from harness.waiting import poll_until
 
 
 def reboot_controllers(pair):
@@ -70,7 +74,7 @@ def run_case(is_control):
             change_link_addresses(pair, "add")
         reboot_controllers(pair)
         pair.start_nodes(*CONTROLLERS, *WATCHDOGS)
-        if not wait_until(lambda: pair.get_pool()["state"] == "online", 20):
+        if not poll_until(lambda: pair.get_pool()["state"] == "online", 20):
             print(f"BUG: the pool is offline 20 s after the start: {pair.get_pool()['reason']}")
             return 1
         if handle.pread(4096, 0) != b"x" * 4096:

@@ -14,7 +14,10 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError, run_script, wait_until
+
+from harness.deployed_pair import Pair
+from harness.reproducer import SetupError, run_script
+from harness.waiting import poll_until
 
 IS_CONTROL = "--control" in sys.argv
 LABEL_SIZE = 8192  # The shelf itself rewrites the labels.
@@ -40,7 +43,7 @@ def main():
         pair.send_signal("a-watchdog", signal.SIGSTOP)
         pair.send_signal("a", signal.SIGSTOP)
         handle.pwrite(b"2" * 4096, 0)
-        if not wait_until(lambda: pair.get_pool()["current_owner"] == "b", 10):
+        if not poll_until(lambda: pair.get_pool()["current_owner"] == "b", 10):
             raise SetupError("b has not taken the pool")
         if IS_CONTROL:
             pair.network.partition(["b"], ["s2"])

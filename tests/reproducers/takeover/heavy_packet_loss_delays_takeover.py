@@ -15,7 +15,11 @@ import threading
 import time
 
 import nbd
-from pair_support import MACHINES, Pair, SetupError, Subnet, run_script, wait_until
+
+from harness.deployed_pair import MACHINES, Pair
+from harness.network import Subnet
+from harness.reproducer import SetupError, run_script
+from harness.waiting import poll_until
 
 POOL_COUNT = 8
 LOSS_PERCENT = 65
@@ -61,7 +65,7 @@ def run_round(loss_percent):
         writers = [Writer(f"nbd+unix:///{volume}?socket={socket_path}") for volume in volumes]
         time.sleep(3)
         pair.return_pools_home()
-        if not wait_until(pair.is_redundant, 30):
+        if not poll_until(pair.is_redundant, 30):
             raise SetupError("the pools are not in_sync before the fault")
         others = [machine for machine in MACHINES if machine != "a"]
         condition = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
@@ -69,7 +73,7 @@ def run_round(loss_percent):
             pair.network.drop_packets(["a"], others, subnet, condition)
             pair.network.drop_packets(others, ["a"], subnet, condition)
         time.sleep(8)
-        wait_until(
+        poll_until(
             lambda: all(time.monotonic() - writer.reply_time < 0.3 for writer in writers), 30
         )
         return sorted(round(writer.get_max_pause(), 1) for writer in writers)

@@ -15,7 +15,11 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError, Subnet, run_script, wait_until
+
+from harness.deployed_pair import Pair
+from harness.network import Subnet
+from harness.reproducer import SetupError, run_script
+from harness.waiting import poll_until
 
 CHUNK_SIZE = 256 * 1024
 TABLE_SIZE = 24 * 1024 * 1024  # Exceeds the pool's 16 MiB of journal.
@@ -48,7 +52,7 @@ def run_case(is_control):
         for offset in range(0, TABLE_SIZE, CHUNK_SIZE):
             handle.pwrite(table[offset:offset + CHUNK_SIZE], offset)
         pair.network.partition(["a"], ["b"], Subnet.LINK)
-        if not wait_until(lambda: pair.get_pool()["mirror_state"] == "stale", 20):
+        if not poll_until(lambda: pair.get_pool()["mirror_state"] == "stale", 20):
             raise SetupError("the mirror is not stale after 20 s")
         if pair.get_pool()["current_owner"] != "a":
             raise SetupError("the pool has left controller a")

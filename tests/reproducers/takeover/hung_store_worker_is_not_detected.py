@@ -18,9 +18,11 @@ import threading
 import time
 
 import nbd
-from pair_support import Pair, SetupError, run_script, wait_until
 
+from harness.deployed_pair import Pair
+from harness.reproducer import SetupError, run_script
 from harness.threads import stop_thread
+from harness.waiting import poll_until
 
 REQUEST_SIZE = 256 * 1024
 JOURNAL_SIZE = 32 * 1024 * 1024
@@ -68,12 +70,12 @@ def run_case(is_control):
         load.start()
         time.sleep(3)
         if is_control:
-            is_stalled = wait_until(lambda: load.get_stall_time() > 15, 40)
+            is_stalled = poll_until(lambda: load.get_stall_time() > 15, 40)
             print("BUG: a request stalled for 15 s" if is_stalled else "OK: no request stalled")
             return 1 if is_stalled else 0
         for attempt in range(1, 6):
             # Below 40% of the journal, a burst of writes posts a callback to the worker.
-            if not wait_until(
+            if not poll_until(
                 lambda: pair.get_pool()["journal_used_bytes"] > JOURNAL_SIZE // 2, 60
             ):
                 raise SetupError(f"journal_used_bytes is at most {JOURNAL_SIZE // 2} after 60 s")
@@ -82,7 +84,7 @@ def run_case(is_control):
             # The first thread with the name "worker" is the store worker.
             with stop_thread(process.pid, "worker", 0):
                 start_time = time.monotonic()
-                wait_until(
+                poll_until(
                     lambda: pair.get_pool()["current_owner"] == "b" or load.get_stall_time() > 20,
                     80,
                     interval=0.5,

@@ -15,7 +15,9 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, run_script
+
+from harness.deployed_pair import Pair
+from harness.reproducer import run_script
 
 MIB = 1024 * 1024
 REQUEST_SIZE = 256 * 1024

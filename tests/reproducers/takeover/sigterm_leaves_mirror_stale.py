@@ -16,7 +16,10 @@ import threading
 import time
 
 import nbd
-from pair_support import Pair, run_script, wait_until
+
+from harness.deployed_pair import Pair
+from harness.reproducer import run_script
+from harness.waiting import poll_until
 
 POOL_COUNT = 8
 
@@ -61,7 +64,7 @@ def run_case(is_control):
             stop_count += 1
             stop_time = time.time()
             pair.stop_node("a", signal.SIGKILL if is_control else signal.SIGTERM)
-            if not wait_until(lambda: not list_offline_pools(pair), 20):
+            if not poll_until(lambda: not list_offline_pools(pair), 20):
                 pool = list_offline_pools(pair)[0]
                 print(time.strftime("signal sent at %H:%M:%S", time.gmtime(stop_time)))
                 print(

@@ -11,9 +11,11 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError, run_script, wait_until
 
-from faults.network import Subnet
+from harness.deployed_pair import Pair
+from harness.network import Subnet
+from harness.reproducer import SetupError, run_script
+from harness.waiting import poll_until
 
 
 def run_case(is_control):
@@ -32,7 +34,7 @@ def run_case(is_control):
             raise SetupError(f"expected a stale mirror of owner a: {pool}")
         was_takeover_possible = pool["takeover_possible"]
         pair.stop_node("a")
-        if wait_until(lambda: pair.get_pool()["state"] == "online"
+        if poll_until(lambda: pair.get_pool()["state"] == "online"
                       and pair.get_pool()["current_owner"] == "b", 20):
             print(f"OK: b took the pool; takeover_possible was {was_takeover_possible}")
             return 0

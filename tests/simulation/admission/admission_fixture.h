@@ -34,7 +34,7 @@ class AdmissionFixture : public testing::Test {
 
   // bytes_per_second applies to each shelf. 0 removes the limit.
   void limit_checkpoints(uint64_t bytes_per_second) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).set_data_write_limit(bytes_per_second);
     }
   }

@@ -11,8 +11,8 @@ constexpr uint64_t kNeighbourVolumeSize = 32 * kMiB;
 constexpr uint64_t kJournalSize = 64 * kMiB;
 constexpr uint64_t kDeviceBytesPerSecond = 50 * kMiB;
 
-ClusterOptions make_neighbour_options() {
-  ClusterOptions options{.config = make_cluster_config(8 * kNeighbourVolumeSize)};
+ClusterOptions make_neighbour_options(uint64_t seed) {
+  ClusterOptions options{.seed = seed, .config = make_cluster_config(8 * kNeighbourVolumeSize)};
   options.config.pairs[0].journal_size_bytes = kJournalSize;
   options.config.settings.journal.sync = true;
   options.config.settings.store.read_cache_size = kMiB;
@@ -23,12 +23,12 @@ class NeighbourTest : public AdmissionFixture {
  protected:
   using Operation = std::function<Task<bool>(uint64_t offset)>;
 
-  NeighbourTest() : AdmissionFixture(make_neighbour_options()) {
+  explicit NeighbourTest(uint64_t seed = 1) : AdmissionFixture(make_neighbour_options(seed)) {
     for (const VolumeId volume_id : {database_id_, neighbour_id_}) {
       EXPECT_EQ(write_range(volume_id, 0, kNeighbourVolumeSize), ErrorCode::kOk);
     }
     run_for(5s);
-    for (size_t index = 0; index < kShelfCount; ++index)
+    for (size_t index = 0; index < kQuorumShelfCount; ++index)
       get_device(index).bytes_per_second = kDeviceBytesPerSecond;
   }
 
@@ -110,14 +110,48 @@ class NeighbourTest : public AdmissionFixture {
 // The time in milliseconds that a device takes for the largest request.
 constexpr double kLargeTransferTime = 1000.0 * kMaxTransferSize / kDeviceBytesPerSecond;
 
-TEST_F(NeighbourTest, DeepQueueOfLargeReadsYieldsOnlyWhileADatabaseIsActive) {
-  start_neighbour(64, make_read(neighbour_, neighbour_id_, kMaxTransferSize));
-  const double lone_rate = measure_neighbour_rate();
-  EXPECT_GT(lone_rate * kMaxTransferSize, 1.8 * kDeviceBytesPerSecond);
-  EXPECT_LT(measure_latency(database_read_), 1.5 * kLargeTransferTime);
-  EXPECT_GT(measure_neighbour_rate(), lone_rate / 3);
-  run_for(1500ms);
-  EXPECT_GT(measure_neighbour_rate(), 0.9 * lone_rate);
+// A neighbour with a deep queue of large reads: alone, beside a database, and alone again.
+class LargeReadEpisode final : public NeighbourTest {
+ public:
+  struct Figures {
+    double lone_bytes_per_second;
+    double database_latency;
+    double shared_rate_ratio;  // To the lone rate, like the next one.
+    double recovered_rate_ratio;
+  };
+
+  explicit LargeReadEpisode(uint64_t seed) : NeighbourTest(seed) {}
+
+  Figures measure_figures() {
+    start_neighbour(64, make_read(neighbour_, neighbour_id_, kMaxTransferSize));
+    const double lone_rate = measure_neighbour_rate();
+    const double latency = measure_latency(database_read_);
+    const double shared_rate = measure_neighbour_rate();
+    run_for(1500ms);
+    return {lone_rate * kMaxTransferSize, latency, shared_rate / lone_rate,
+            measure_neighbour_rate() / lone_rate};
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// The figures of one episode vary by a quarter with the random sequence (journal/bugs/4102).
+TEST(LargeReadTest, DeepQueueYieldsOnlyWhileADatabaseIsActive) {
+  using Figures = LargeReadEpisode::Figures;
+  constexpr uint64_t kSeedCount = 15;
+  std::vector<Figures> episodes;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    episodes.push_back(LargeReadEpisode(seed).measure_figures());
+  }
+  const auto get_median = [&episodes](double Figures::* figure) {
+    std::ranges::sort(episodes, {}, figure);
+    return episodes[kSeedCount / 2].*figure;
+  };
+  EXPECT_GT(get_median(&Figures::lone_bytes_per_second), 1.8 * kDeviceBytesPerSecond);
+  EXPECT_LT(get_median(&Figures::database_latency), 1.5 * kLargeTransferTime);
+  EXPECT_GT(get_median(&Figures::shared_rate_ratio), 1.0 / 3);
+  EXPECT_GT(get_median(&Figures::recovered_rate_ratio), 0.9);
 }
 
 TEST_F(NeighbourTest, DeepQueueOfSmallReadsYieldsDespitePreemptions) {
@@ -134,13 +168,32 @@ TEST_F(NeighbourTest, DeepQueueOfSmallReadsLeavesTheDevicesAShortQueue) {
   EXPECT_LT(measure_latency(database_read_), 5);
 }
 
-TEST_F(NeighbourTest, LargeWritesLeaveLittleInTheUncommittedLog) {
-  start_neighbour(16, make_write(neighbour_, neighbour_id_, kMiB));
-  EXPECT_LT(measure_latency(database_write_), 4 * kLargeTransferTime);
+class LargeWriteEpisode final : public NeighbourTest {
+ public:
+  explicit LargeWriteEpisode(uint64_t seed) : NeighbourTest(seed) {}
+
+  double measure_database_latency() {
+    start_neighbour(16, make_write(neighbour_, neighbour_id_, kMiB));
+    return measure_latency(database_write_);
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// One episode's 90th percentile varies by a quarter with the random sequence (journal/bugs/5800).
+TEST(LargeWriteTest, LargeWritesLeaveLittleInTheUncommittedLog) {
+  std::vector<double> latencies;
+  for (uint64_t seed = 1; seed <= 15; ++seed) {
+    latencies.push_back(LargeWriteEpisode(seed).measure_database_latency());
+  }
+  std::ranges::sort(latencies, std::greater());
+  EXPECT_LT(latencies[2], 4 * kLargeTransferTime);
+  EXPECT_LT(latencies[0], 5 * kLargeTransferTime);
 }
 
 TEST_F(NeighbourTest, WindowGrowsWhileConcurrencyAddsNoLatency) {
-  for (size_t index = 0; index < kShelfCount; ++index)
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
     get_device(index) = {.latency = {20ms, 21ms}};
   start_neighbour(4, make_read(neighbour_, neighbour_id_, kMiB));
   const double lone_rate = measure_neighbour_rate();
@@ -185,7 +238,8 @@ TEST_F(NeighbourTest, HandoverWaitsForASlowCheckpointOfUnalignedZeroing) {
 TEST_F(NeighbourTest, UncommittedTrimAndSnapshotDelayOnlyTheReadsOfTheirVolume) {
   ASSERT_EQ(write_range(database_id_, 0, kBlockSize), ErrorCode::kOk);
   ASSERT_TRUE(world_.run_task(make_read(neighbour_, neighbour_id_, kBlockSize)(0)));
-  for (size_t index = 0; index < kShelfCount; ++index) get_device(index).latency = {200ms, 200ms};
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
+    get_device(index).latency = {200ms, 200ms};
   proto::Command command;
   command.mutable_create_snapshot()->set_name("hourly");
   command.mutable_create_snapshot()->add_volume_names("neighbour");

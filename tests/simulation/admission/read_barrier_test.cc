@@ -28,7 +28,7 @@ class ReadBarrierTest : public AdmissionFixture {
     EXPECT_EQ(write_range(source_id_, 0, kBlockSize), ErrorCode::kOk);
     EXPECT_TRUE(world_.run_task(reader_.open_session()));
     // Reads come from the journal or from holes, so only commits are slow.
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).get_storage().get_conditions().latency = {kCommitLatency,
                                                                           kCommitLatency};
     }

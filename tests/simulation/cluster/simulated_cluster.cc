@@ -25,23 +25,27 @@ void enable_adaptive_timeouts(Settings& settings) {
   settings.watchdog.is_hang_timeout_adaptive = true;
 }
 
-ClusterConfig make_cluster_config(uint64_t capacity_bytes, size_t data_disks_per_shelf) {
+ClusterConfig make_cluster_config(uint64_t capacity_bytes, size_t data_disks_per_shelf,
+                                  size_t shelf_count) {
   PairConfig pair{.name = "pair", .journal_size_bytes = kMinJournalRegionSize};
   for (size_t index = 0; index < kControllerCount; ++index) {
     const std::string name = fmt::format("controller{}", index);
     pair.controllers[index] = {name, {name, kServicePort}, {name, kLinkPort}, "/" + name};
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  pair.shelves.resize(shelf_count);
+  for (size_t index = 0; index < shelf_count; ++index) {
     const std::string name = fmt::format("shelf{}", index);
     pair.shelves[index] = {name, {name, kServicePort}, "/" + name};
   }
-  pair.pools.push_back(
-      {.name = "pool",
-       .capacity_bytes = capacity_bytes,
-       .data_disks_per_shelf = data_disks_per_shelf,
-       .data_disk_size_bytes = get_default_data_disk_size(capacity_bytes, data_disks_per_shelf)});
+  pair.pools.push_back({.name = "pool",
+                        .capacity_bytes = capacity_bytes,
+                        .data_disks_per_shelf = data_disks_per_shelf,
+                        .data_disk_size_bytes = get_default_data_disk_size(
+                            capacity_bytes, data_disks_per_shelf, shelf_count)});
   ClusterConfig config{.secret = "secret of the simulated cluster", .pairs = {pair}};
   config.settings.journal.sync = false;
+  config.settings.journal.log = LogLocation::kShelves;
+  config.settings.detection.compare_speed = false;
   config.settings.detection.is_peer_timeout_adaptive = false;
   config.settings.watchdog.is_hang_timeout_adaptive = false;
   return config;
@@ -57,8 +61,8 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     : config_(std::move(options.config)),
       world_(options.seed),
       operator_process_(world_.add_process("operator")) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    shelves_.emplace_back(world_, get_pool(), index).power_on();
+  for (size_t index = 0; index < get_pool().get_shelf_count(); ++index) {
+    shelves_.emplace_back(world_, get_pool(), index, options.core_count).power_on();
   }
   for (size_t index = 0; index < kControllerCount; ++index) {
     const PoolNodeOptions node_options{.pool = get_pool(),
@@ -167,7 +171,9 @@ Status SimulatedCluster::check_health() const {
   if (partner.record().epoch() != owner.record().epoch()) {
     return make_problem("the partner has not seen the owner's epoch");
   }
-  if (std::ranges::count(owner.shelves(), proto::PoolStatus::SHELF_STATE_UP) != kShelfCount) {
+  if (std::ranges::count(owner.shelves(), proto::PoolStatus::SHELF_STATE_UP) +
+          std::ranges::count(owner.shelves(), proto::PoolStatus::SHELF_STATE_UNUSED) !=
+      std::ssize(shelves_)) {
     return make_problem("a shelf is down or being repaired");
   }
   for (const proto::DataDiskStatus& disk : owner.redundancy().disks()) {

@@ -17,7 +17,8 @@ namespace pairstore::simulation {
 // Has the smallest journal, the settings of `pairstore dev up`, and controller 0 as the home owner.
 // The peer and hang timeouts are fixed at 1 s and 350 ms, so that a test can time its faults.
 ClusterConfig make_cluster_config(uint64_t capacity_bytes = 64 * kMiB,
-                                  size_t data_disks_per_shelf = 2);
+                                  size_t data_disks_per_shelf = 2,
+                                  size_t shelf_count = kQuorumShelfCount);
 void add_iscsi_addresses(ClusterConfig& config);
 void enable_adaptive_timeouts(Settings& settings);
 
@@ -25,7 +26,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   ClusterConfig config = make_cluster_config();
   std::string master_key;   // Empty disables encryption.
-  uint32_t core_count = 0;  // Of each controller. It determines the number of reader threads.
+  uint32_t core_count = 0;  // Of each controller and shelf. It determines their threads.
   uint64_t memory_budget_bytes = MemoryBudget::kDefaultSize;
 };
 
@@ -40,6 +41,7 @@ class SimulatedCluster {
   [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config_}; }
   SimulatedController& get_controller(size_t index) { return controllers_[index]; }
   SimulatedShelf& get_shelf(size_t index) { return shelves_[index]; }
+  [[nodiscard]] size_t get_shelf_count() const { return shelves_.size(); }
   // Runs the operator's requests.
   Process& get_operator_process() { return operator_process_; }
 
@@ -60,6 +62,7 @@ class SimulatedCluster {
   void set_controller_isolated(size_t controller_index, bool is_isolated);
   // Requires that no controller is running.
   void set_journal_sync(bool is_enabled) { config_.settings.journal.sync = is_enabled; }
+  void set_log_location(LogLocation location) { config_.settings.journal.log = location; }
 
   // Returns the index of the controller that serves the highest epoch.
   [[nodiscard]] std::optional<size_t> find_owner() const;

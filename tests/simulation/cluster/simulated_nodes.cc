@@ -40,12 +40,18 @@ void SimulatedController::start() {
   options_.incarnation = process_.generate_random() | 1U;
   PoolNodeOptions options = options_;
   if (const auto [first, second] = exchanged_shelves_;
-      first != second || is_journal_sync_inverted_ || is_adaptivity_inverted_) {
+      first != second || is_journal_sync_inverted_ || is_log_location_inverted_ ||
+      is_adaptivity_inverted_) {
     edited_config_ = *options.pool.cluster;
     auto& shelves = edited_config_.pairs[options.pool.pair_index].shelves;
     std::swap(shelves[first], shelves[second]);
     edited_config_.settings.journal.sync =
         options.pool.get_settings().journal.sync != is_journal_sync_inverted_;
+    if (is_log_location_inverted_) {
+      LogLocation& location = edited_config_.settings.journal.log;
+      location =
+          location == LogLocation::kShelves ? LogLocation::kControllers : LogLocation::kShelves;
+    }
     if (is_adaptivity_inverted_) {
       Settings::Detection& detection = edited_config_.settings.detection;
       detection.peer_timeout = kDefaultPeerTimeout;
@@ -112,10 +118,20 @@ void SimulatedController::reset_controller(uint64_t incarnation) {
   });
 }
 
-SimulatedShelf::SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index)
+// A simulated thread takes no time. This makes it busy in every other second, so that connections
+// move between the data threads in both directions.
+Duration SimulatedShelf::get_simulated_busy_time(Runtime& runtime) {
+  constexpr Duration kPhase = std::chrono::seconds(1);
+  const Duration time = runtime.get_time().time_since_epoch();
+  return (time / (2 * kPhase) * kPhase) + std::min(time % (2 * kPhase), kPhase);
+}
+
+SimulatedShelf::SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index,
+                               size_t core_count)
     : pool_(pool),
       shelf_index_(shelf_index),
-      process_(world.add_process(pool.get_pair().shelves[shelf_index].name)) {}
+      core_count_(core_count),
+      process_(world.add_process(pool.get_pair().shelves[shelf_index].address.host)) {}
 
 std::string SimulatedShelf::get_disk_path(std::string_view role) const {
   return fmt::format("{}/{}-{}.disk", pool_.get_pair().shelves[shelf_index_].directory,
@@ -124,7 +140,10 @@ std::string SimulatedShelf::get_disk_path(std::string_view role) const {
 
 void SimulatedShelf::start() {
   if (server_ != nullptr || !get_machine().is_powered_on()) return;
-  server_ = &process_.adopt_object(start_shelf_server(process_, pool_, shelf_index_).value());
+  server_ = &process_.adopt_object(start_shelf_server(process_, pool_, shelf_index_,
+                                                      std::make_shared<CompletionHistory>(),
+                                                      {core_count_, get_simulated_busy_time})
+                                       .value());
 }
 
 void SimulatedShelf::kill() {

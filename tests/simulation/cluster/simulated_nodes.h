@@ -39,8 +39,12 @@ class SimulatedController final : private ControllerMonitor {
   void set_exchanged_shelves(size_t first_index, size_t second_index) {
     exchanged_shelves_ = {first_index, second_index};
   }
+  // From its next start, the controller reads this cluster file, which must outlive it.
+  void set_cluster_config(const ClusterConfig& config) { options_.pool.cluster = &config; }
   // From its next start, the controller's cluster file has the opposite journal.sync.
   void toggle_journal_sync() { is_journal_sync_inverted_ = !is_journal_sync_inverted_; }
+  // The same for journal.log.
+  void toggle_log_location() { is_log_location_inverted_ = !is_log_location_inverted_; }
   // The same for detection.peer_timeout: "auto" instead of a duration, or 1 s instead of "auto".
   void toggle_adaptive_timeout() { is_adaptivity_inverted_ = !is_adaptivity_inverted_; }
 
@@ -52,6 +56,7 @@ class SimulatedController final : private ControllerMonitor {
   PoolNodeOptions options_;
   std::pair<size_t, size_t> exchanged_shelves_;
   bool is_journal_sync_inverted_ = false;
+  bool is_log_location_inverted_ = false;
   bool is_adaptivity_inverted_ = false;
   ClusterConfig edited_config_;
   Machine& machine_;
@@ -68,7 +73,8 @@ void start_pool_creation(Process& process, const PoolLocator& pool);
 
 class SimulatedShelf {
  public:
-  SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index);
+  // The machine is named after the host of the shelf's address.
+  SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index, size_t core_count = 0);
 
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   Machine& get_machine() { return process_.get_machine(); }
@@ -86,8 +92,11 @@ class SimulatedShelf {
   void set_data_write_limit(uint64_t bytes_per_second);
 
  private:
+  static Duration get_simulated_busy_time(Runtime& runtime);
+
   PoolLocator pool_;
   size_t shelf_index_;
+  size_t core_count_;
   Process& process_;
   ShelfServer* server_ = nullptr;
 };

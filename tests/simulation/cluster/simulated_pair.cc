@@ -5,9 +5,10 @@
 namespace pairstore::simulation {
 
 SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
-                             uint64_t journal_size_bytes)
+                             uint64_t journal_size_bytes, const std::string& site_name)
     : administrator_process(world.add_process(name + "-administrator")),
-      config(make_cluster_config(capacity_bytes)) {
+      config(world.retain_value(make_cluster_config(capacity_bytes))) {
+  config.secret += site_name;
   PairConfig& pair = config.pairs[0];
   pair.pools[0].name = name;
   pair.journal_size_bytes = journal_size_bytes;
@@ -15,12 +16,13 @@ SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t cap
     node.address.host = node.link_address.host = node.name.insert(0, name + "-");
   }
   for (ShelfConfig& node : pair.shelves) node.address.host = node.name.insert(0, name + "-");
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     shelves.emplace_back(world, get_pool(), index).power_on();
   }
   for (size_t index = 0; index < kControllerCount; ++index) {
-    const PoolNodeOptions options{
-        .pool = get_pool(), .controller_index = index, .master_key = std::string(32, 'k')};
+    const PoolNodeOptions options{.pool = get_pool(),
+                                  .controller_index = index,
+                                  .master_key = std::string(32, 'k') + site_name};
     controllers.emplace_back(world, options).power_on();
   }
   connect_administrator();

@@ -5,10 +5,10 @@
 namespace pairstore::simulation {
 
 // One of several pairs in a World. It has its own ClusterConfig, so a host that starts with one
-// pair knows no other.
+// pair knows no other. Pairs with different site names have different secrets and keys.
 struct SimulatedPair {
   SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
-                uint64_t journal_size_bytes = 8 * kMiB);
+                uint64_t journal_size_bytes = 8 * kMiB, const std::string& site_name = "");
 
   [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config}; }
   SimulatedController& get_owner();
@@ -17,7 +17,7 @@ struct SimulatedPair {
   void connect_administrator();
 
   Process& administrator_process;
-  ClusterConfig config;
+  ClusterConfig& config;
   std::deque<SimulatedShelf> shelves;
   std::deque<SimulatedController> controllers;
   PoolClient* administrator = nullptr;

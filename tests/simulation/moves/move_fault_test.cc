@@ -56,6 +56,23 @@ struct FaultRun {
     run_briefly();
     world.get_network().restore_all_links();
   }
+  // What the source's copier has sent arrives after its partner has taken over.
+  void delay_copier() {
+    SimulatedController& owner = cluster.pairs[0].get_owner();
+    world.get_network().set_one_way_cut(owner.get_machine(),
+                                        cluster.pairs[1].get_owner().get_machine(), true);
+    world.run_for(2ms);
+    freeze_process(owner.get_process());
+    world.get_network().restore_all_links();
+  }
+  // The mover resends the copy jobs that the owner is executing.
+  void reset_mover_connections() {
+    for (int count = 0; count < 5; ++count) {
+      world.get_network().reset_connections(movers.front().process.get_machine(),
+                                            cluster.pairs[0].get_owner().get_machine());
+      world.run_for(random.draw_duration({100us, 5ms}));
+    }
+  }
   void cancel() {
     is_cancelled = world.run_task(cancel_move(cluster.operator_process, move, "test")).has_value();
   }
@@ -162,6 +179,21 @@ TEST_P(MoveFaultTest, HistoryIsLinearizableAndNothingIsLeftBehind) {
     SCOPED_TRACE(fmt::format("seed {}, at {}", seed, kSteps[index]));
     run_move_with_fault(kFaults.at(GetParam()), kSteps[index],
                         (((seed * kFaults.size()) + GetParam()) * kSteps.size()) + index);
+  }
+}
+
+TEST(MoveCopierFaultTest, LateAndResentJobsChangeNothing) {
+  constexpr std::array<MoveFault, 2> kCopierFaults{{
+      {"copier_delayed", true, [](FaultRun& run) { run.delay_copier(); }},
+      {"jobs_resent", false, [](FaultRun& run) { run.reset_mover_connections(); }},
+  }};
+  static uint64_t repetition_count = 0;
+  uint64_t seed = 1000 * (GTEST_FLAG_GET(random_seed) + ++repetition_count);
+  for (const MoveFault& fault : kCopierFaults) {
+    for (const char* step : std::span(kSteps).subspan(1, 4)) {
+      SCOPED_TRACE(fmt::format("{} with seed {}, at {}", fault.name, seed, step));
+      run_move_with_fault(fault, step, seed++);
+    }
   }
 }
 

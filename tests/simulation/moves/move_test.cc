@@ -379,9 +379,22 @@ TEST_F(MoveTest, NextMoverKeepsTheCompleteImages) {
   EXPECT_EQ(std::ranges::count(read_contents(1, "data"), 1), 2 * kMiB / kSectorSize);
 }
 
+TEST_F(MoveTest, DataDoesNotPassThroughTheMover) {
+  ASSERT_TRUE(world.run_task(write_sectors(host_, {volume_id_, 0, kSectorCount}, 1)));
+  for (const size_t index : {0, 1}) {
+    Machine& owner = pairs[index].get_owner().get_machine();
+    world.get_network().get_conditions(mover_.get_machine(), owner).bytes_per_second = 64 * kKiB;
+    world.get_network().get_conditions(owner, mover_.get_machine()).bytes_per_second = 64 * kKiB;
+  }
+  const Duration start_time = world.get_elapsed_time();
+  ASSERT_TRUE(world.run_task(run_move(mover_, begin_move(0, 1, {"data"}))));
+  EXPECT_LT(world.get_elapsed_time() - start_time, 5s);
+  EXPECT_TRUE(read_contents(1, "data") == SectorValues(kSectorCount, 1));
+}
+
 TEST_F(MoveTest, HostsThatOutrunTheCopyAreSlowed) {
   world.get_network()
-      .get_conditions(mover_.get_machine(), pairs[1].get_owner().get_machine())
+      .get_conditions(pairs[0].get_owner().get_machine(), pairs[1].get_owner().get_machine())
       .bytes_per_second = 8 * kMiB;
   start_load(host_, volume_id_, 100us);
   world.run_for(100ms);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr DurationRange kWakeupDelay{std::chrono::microseconds(1), std::chrono::microseconds(50)};
 constexpr DurationRange kPreemptionDelay{kWakeupDelay.max, std::chrono::milliseconds(10)};
+// Only for get_busy_time(). No simulated time passes in a callback.
+constexpr Duration kBusyTimePerCallback = std::chrono::microseconds(50);
 constexpr TimePoint kNoStall = TimePoint::min();
 
 class DelayedQueue {
@@ -51,6 +53,7 @@ class SimulatedWorker final : public WorkerLoop {
   ~SimulatedWorker() override { worker_queue_.run_callbacks(); }
 
   void post_to_worker(Callback<> callback) override {
+    busy_time_ += kBusyTimePerCallback;
     worker_queue_.post_callback(std::move(callback));
   }
 
@@ -63,15 +66,45 @@ class SimulatedWorker final : public WorkerLoop {
     parent_queue_.post_callback(std::move(callback));
   }
 
+  [[nodiscard]] Duration get_busy_time() const override { return busy_time_; }
   Runtime& get_runtime() override { return runtime_; }
 
  private:
   Runtime& runtime_;
+  Duration busy_time_{};
   DelayedQueue worker_queue_;
   DelayedQueue parent_queue_;
 };
 
+class SharedSimulatedWorker final : public WorkerLoop {
+ public:
+  SharedSimulatedWorker(WorkerLoop& worker, Random& random, const ThreadConditions& conditions)
+      : worker_(worker), parent_queue_(worker.get_runtime(), random, conditions, kNoStall) {}
+  ~SharedSimulatedWorker() override {
+    worker_.run_on_worker([] {});
+  }
+
+  void post_to_worker(Callback<> callback) override { worker_.post_to_worker(std::move(callback)); }
+  void run_on_worker(absl::FunctionRef<void()> function) override {
+    worker_.run_on_worker(function);
+  }
+  void post_to_parent(Callback<> callback) override {
+    parent_queue_.post_callback(std::move(callback));
+  }
+  [[nodiscard]] Duration get_busy_time() const override { return worker_.get_busy_time(); }
+  Runtime& get_runtime() override { return worker_.get_runtime(); }
+
+ private:
+  WorkerLoop& worker_;
+  DelayedQueue parent_queue_;
+};
+
 }  // namespace
+
+std::unique_ptr<WorkerLoop> share_simulated_worker(WorkerLoop& worker, Random& random,
+                                                   const ThreadConditions& conditions) {
+  return std::make_unique<SharedSimulatedWorker>(worker, random, conditions);
+}
 
 std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random,
                                                     const ThreadConditions& conditions,

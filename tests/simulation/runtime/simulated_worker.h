@@ -16,5 +16,8 @@ struct ThreadConditions {
 std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random,
                                                     const ThreadConditions& conditions,
                                                     const TimePoint& stall_end_time);
+// Implements Runtime::share_worker().
+std::unique_ptr<WorkerLoop> share_simulated_worker(WorkerLoop& worker, Random& random,
+                                                   const ThreadConditions& conditions);
 
 }  // namespace pairstore::simulation

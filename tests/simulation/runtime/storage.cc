@@ -14,6 +14,11 @@ class Storage::OpenFile final : public DiskFile {
       : storage_(storage), loop_(loop), path_(path), file_(storage.files_.at(path)) {
     storage_.open_files_.push_back(this);
   }
+  // A second handle, even if the path now names another file.
+  OpenFile(const OpenFile& original, EventLoop& loop)
+      : storage_(original.storage_), loop_(loop), path_(original.path_), file_(original.file_) {
+    storage_.open_files_.push_back(this);
+  }
   ~OpenFile() override { close(); }
 
   [[nodiscard]] uint64_t get_size() const override { return file_->get_size(); }
@@ -272,6 +277,10 @@ Result<std::unique_ptr<DiskFile>> Storage::open_disk_file(EventLoop& loop, const
     }
   }
   return std::make_unique<OpenFile>(*this, loop, path);
+}
+
+std::unique_ptr<DiskFile> Storage::duplicate_disk_file(EventLoop& loop, const DiskFile& file) {
+  return std::make_unique<OpenFile>(dynamic_cast<const OpenFile&>(file), loop);
 }
 
 std::unique_ptr<MappedRegion> Storage::map_file(const std::string& path, uint64_t offset,

@@ -82,6 +82,7 @@ class Storage {
 
   Result<std::unique_ptr<DiskFile>> open_disk_file(EventLoop& loop, const std::string& path,
                                                    uint64_t size_if_created);
+  static std::unique_ptr<DiskFile> duplicate_disk_file(EventLoop& loop, const DiskFile& file);
   std::unique_ptr<MappedRegion> map_file(const std::string& path, uint64_t offset, size_t length);
   void close_files(const EventLoop& loop);
   void lose_unsynced_writes();

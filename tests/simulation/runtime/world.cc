@@ -5,6 +5,22 @@
 #include "simulation/runtime/simulated_worker.h"
 
 namespace pairstore::simulation {
+namespace {
+
+// All loops of a process are one, so a released stream stays where it is. While it is paused, it
+// reports neither data nor its end.
+struct PausedStream final : PortableStream, StreamHandler {
+  explicit PausedStream(std::unique_ptr<Stream> paused) : stream(std::move(paused)) {
+    stream->set_handler(*this);
+  }
+
+  size_t handle_data(ByteSpan /*data*/) override { std::abort(); }
+  void handle_close(const Error& /*error*/) override { std::abort(); }
+
+  std::unique_ptr<Stream> stream;
+};
+
+}  // namespace
 
 Process::Process(World& world, Machine& machine, std::string name)
     : world_(world), machine_(machine), name_(std::move(name)), loop_(world) {}
@@ -21,6 +37,11 @@ void Process::kill() {
 
 void Process::stall_worker(size_t worker_index, Duration duration) {
   if (worker_index < worker_count_) stall_end_times_[worker_index] = get_time() + duration;
+}
+
+Duration Process::get_unix_time() const {
+  constexpr std::chrono::sys_days kStartDate = std::chrono::January / 1 / 2030;
+  return kStartDate.time_since_epoch() + world_.get_elapsed_time() + wall_clock_offset_;
 }
 
 std::unique_ptr<Timer> Process::create_timer(Callback<> on_expiry) {
@@ -58,9 +79,21 @@ std::vector<ConnectionSample> Process::sample_connections() {
 
 // The workers' connections are on loop_ too.
 std::vector<TrafficSample> Process::sample_process_traffic() {
-  std::vector<TrafficSample> samples;
+  const auto previous_samples = std::exchange(traffic_by_connection_, {});
   for (const ConnectionSample& sample : sample_connections()) {
-    samples.push_back({sample.server_address, sample.acknowledged_bytes, sample.received_bytes});
+    const auto entry = previous_samples.find(sample.id);
+    const TrafficSample previous =
+        entry == previous_samples.end() ? TrafficSample() : entry->second;
+    TrafficSample& total = traffic_by_address_[sample.server_address];
+    total.sent_bytes += sample.acknowledged_bytes - previous.sent_bytes;
+    total.received_bytes += sample.received_bytes - previous.received_bytes;
+    traffic_by_connection_[sample.id] = {.sent_bytes = sample.acknowledged_bytes,
+                                         .received_bytes = sample.received_bytes};
+  }
+  std::vector<TrafficSample> samples;
+  samples.reserve(traffic_by_address_.size());
+  for (const auto& [address, total] : traffic_by_address_) {
+    samples.push_back({address, total.sent_bytes, total.received_bytes});
   }
   return samples;
 }
@@ -84,6 +117,18 @@ Result<std::unique_ptr<WorkerLoop>> Process::start_worker() {
   TimePoint& stall_end_time = stall_end_times_[worker_count_++] = TimePoint::min();
   return create_simulated_worker(*this, world_.get_random(), world_.get_thread_conditions(),
                                  stall_end_time);
+}
+
+std::unique_ptr<WorkerLoop> Process::share_worker(WorkerLoop& worker) {
+  return share_simulated_worker(worker, world_.get_random(), world_.get_thread_conditions());
+}
+
+std::unique_ptr<PortableStream> Process::release_stream(std::unique_ptr<Stream>& stream) {
+  return std::make_unique<PausedStream>(std::move(stream));
+}
+
+Result<std::unique_ptr<Stream>> Process::resume_stream(std::unique_ptr<PortableStream> stream) {
+  return std::move(dynamic_cast<PausedStream&>(*stream).stream);
 }
 
 Machine::Machine(World& world, std::string name)

@@ -54,6 +54,9 @@ class Process final : public Runtime {
   void kill();
 
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
+  [[nodiscard]] Duration get_unix_time() const override;
+  // Sets the difference between this process's wall clock and the World's. It survives a kill.
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
   std::unique_ptr<Stream> connect(const Address& address) override;
   Result<std::unique_ptr<Listener>> listen(const Address& address,
@@ -66,6 +69,9 @@ class Process final : public Runtime {
   }
   Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
                                                    uint64_t size_if_created) override;
+  Result<std::unique_ptr<DiskFile>> duplicate_disk_file(const DiskFile& file) override {
+    return Storage::duplicate_disk_file(loop_, file);
+  }
   Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
                                                  size_t length) override;
   std::vector<ConnectionSample> sample_connections() override;
@@ -73,6 +79,9 @@ class Process final : public Runtime {
   uint64_t generate_random() override;
   [[nodiscard]] uint64_t get_boot_id() const override;
   Result<std::unique_ptr<WorkerLoop>> start_worker() override;
+  std::unique_ptr<WorkerLoop> share_worker(WorkerLoop& worker) override;
+  std::unique_ptr<PortableStream> release_stream(std::unique_ptr<Stream>& stream) override;
+  Result<std::unique_ptr<Stream>> resume_stream(std::unique_ptr<PortableStream> stream) override;
 
  private:
   class LinkNetwork final : public Network {
@@ -102,6 +111,9 @@ class Process final : public Runtime {
   LinkNetwork link_network_{*this};
   std::deque<TimePoint> stall_end_times_;  // By worker index. Only grows.
   size_t worker_count_ = 0;
+  Duration wall_clock_offset_{};
+  std::map<uint64_t, TrafficSample> traffic_by_connection_;  // As of the last sample.
+  std::map<Address, TrafficSample> traffic_by_address_;      // Includes closed connections.
   std::vector<std::shared_ptr<void>> objects_;
 };
 
@@ -143,6 +155,13 @@ class World : public Scheduler {
   Machine& add_machine(std::string name);
   // Adds a machine with one process, both called name.
   Process& add_process(const std::string& name) { return add_machine(name).add_process(name); }
+  // Keeps value until every process has ended, which its destructors may still read.
+  template <typename T>
+  T& retain_value(T value) {
+    const auto pointer = std::make_shared<T>(std::move(value));
+    retained_values_.push_back(pointer);
+    return *pointer;
+  }
   std::list<Machine>& get_machines() { return machines_; }
   SimulatedNetwork& get_network() { return network_; }
   ThreadConditions& get_thread_conditions() { return thread_conditions_; }
@@ -150,6 +169,7 @@ class World : public Scheduler {
   Process* find_current_process();
 
  private:
+  std::vector<std::shared_ptr<void>> retained_values_;
   SimulatedNetwork network_{*this};
   ThreadConditions thread_conditions_;
   std::list<Machine> machines_;

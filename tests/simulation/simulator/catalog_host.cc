@@ -19,7 +19,8 @@ ErrorCode get_error_code(const Status& status) {
 Task<> CatalogHost::verify_volumes(PoolClient& client) {
   if (has_unknown_command_outcome_) co_return;
   co_await verify_catalog(client);
-  for (const auto& [name, values] : model_) {
+  for (const auto& [name, volume] : model_) {
+    const SectorValues& values = volume.values;
     const SectorRange range{volume_ids_[name], 0, static_cast<uint32_t>(values.size())};
     co_await verify_range(client, range, values);
   }
@@ -28,7 +29,8 @@ Task<> CatalogHost::verify_volumes(PoolClient& client) {
 Task<> CatalogHost::send_request() {
   Random& random = get_context().random;
   if (model_.empty() || random.draw_bool(0.35)) return send_command();
-  auto& [name, values] = random.choose_element(model_);
+  auto& [name, volume] = random.choose_element(model_);
+  SectorValues& values = volume.values;
   const uint64_t max_length = random.draw_bool(0.7) ? 4 * kBlockSize : kMaxTransferSize;
   const SectorRange range =
       draw_sector_range(random, volume_ids_[name], values.size(), max_length / kSectorSize);
@@ -41,13 +43,18 @@ Task<> CatalogHost::send_command() {
   const proto::Command command = draw_volume_command(get_context().random, model_);
   const ErrorCode expected_code = apply_volume_command(command, model_);
   has_unknown_command_outcome_ = true;
-  Status status = co_await execute_when_detached(command);
+  const auto execute = [&] {
+    // That refusal is of a snapshot of another volume, not of a writer.
+    return expected_code == ErrorCode::kFailedPrecondition ? get_client().execute_command(command)
+                                                           : execute_when_detached(command);
+  };
+  Status status = co_await execute();
   // After kSessionExpired the command is sent as a new request, which may be its second execution.
   ErrorCode repeated_code = expected_code;
   while (get_error_code(status) == ErrorCode::kSessionExpired) {
     check_error_is_expected(status.error());
     repeated_code = apply_volume_command(command, model_);
-    status = co_await execute_when_detached(command);
+    status = co_await execute();
   }
 
   const ErrorCode code = get_error_code(status);
@@ -105,7 +112,8 @@ Task<> CatalogHost::verify_catalog(PoolClient& client) {
     if (!volume.name().starts_with(kModelVolumePrefix)) continue;
     volume_ids_[volume.name()] = volume.id();
     const auto expected = model_.find(volume.name());
-    if (expected == model_.end() || expected->second.size() * kSectorSize != volume.size_bytes()) {
+    if (expected == model_.end() ||
+        expected->second.values.size() * kSectorSize != volume.size_bytes()) {
       get_context().report_violation("catalog: unexpected volume {} of {} bytes", volume.name(),
                                      volume.size_bytes());
     }

@@ -1,5 +1,7 @@
 #include "simulation/simulator/catalog_model.h"
 
+#include "protocol/volume_rules.h"
+
 namespace pairstore::simulation {
 namespace {
 
@@ -11,19 +13,25 @@ std::string get_snapshot_name(const proto::Command::SnapshotSet& snapshot) {
   return snapshot.volume_names(0) + "@" + snapshot.name();
 }
 
-ErrorCode add_volume(const std::string& name, SectorValues values, CatalogModel& model) {
-  return model.emplace(name, std::move(values)).second ? ErrorCode::kOk : ErrorCode::kAlreadyExists;
+ErrorCode add_volume(const std::string& name, ModelVolume volume, CatalogModel& model) {
+  if (volume.origin == 0) {
+    for (const auto& entry : model) volume.origin = std::max(volume.origin, entry.second.origin);
+    ++volume.origin;
+  }
+  return model.emplace(name, std::move(volume)).second ? ErrorCode::kOk : ErrorCode::kAlreadyExists;
 }
 
 ErrorCode copy_volume(const std::string& source_name, const std::string& name,
                       CatalogModel& model) {
   if (!model.contains(source_name)) return ErrorCode::kNotFound;
-  return add_volume(name, model[source_name], model);
+  ModelVolume copy = model[source_name];
+  if (split_snapshot_name(name).first != split_snapshot_name(source_name).first) copy.origin = 0;
+  return add_volume(name, std::move(copy), model);
 }
 
 ErrorCode resize_volume(const proto::Command::ResizeVolume& command, CatalogModel& model) {
   if (!model.contains(command.name())) return ErrorCode::kNotFound;
-  SectorValues& values = model[command.name()];
+  SectorValues& values = model[command.name()].values;
   if (command.size_bytes() / kSectorSize < values.size()) return ErrorCode::kInvalidArgument;
   values.resize(command.size_bytes() / kSectorSize);
   return ErrorCode::kOk;
@@ -33,9 +41,11 @@ ErrorCode restore_snapshot(const proto::Command::SnapshotSet& command, CatalogMo
   const auto volume = model.find(command.volume_names(0));
   const auto snapshot = model.find(get_snapshot_name(command));
   if (volume == model.end() || snapshot == model.end()) return ErrorCode::kNotFound;
-  const size_t sector_count = std::max(volume->second.size(), snapshot->second.size());
-  volume->second = snapshot->second;
-  volume->second.resize(sector_count);
+  if (volume->second.origin != snapshot->second.origin) return ErrorCode::kFailedPrecondition;
+  SectorValues& values = volume->second.values;
+  const size_t sector_count = std::max(values.size(), snapshot->second.values.size());
+  values = snapshot->second.values;
+  values.resize(sector_count);
   return ErrorCode::kOk;
 }
 
@@ -66,6 +76,7 @@ proto::Command draw_volume_command(Random& random, const CatalogModel& model) {
       break;
     case Command::kDeleteVolume:
       command.mutable_delete_volume()->set_name(existing_name);
+      command.mutable_delete_volume()->set_is_retained(size_bytes % (2 * kBlockSize) == 0);
       break;
     case Command::kCloneVolume:
       command.mutable_clone_volume()->set_name(name);
@@ -84,7 +95,7 @@ ErrorCode apply_volume_command(const proto::Command& command, CatalogModel& mode
   switch (command.operation_case()) {
     case proto::Command::kCreateVolume:
       return add_volume(command.create_volume().name(),
-                        SectorValues(command.create_volume().size_bytes() / kSectorSize), model);
+                        {SectorValues(command.create_volume().size_bytes() / kSectorSize)}, model);
     case proto::Command::kResizeVolume:
       return resize_volume(command.resize_volume(), model);
     case proto::Command::kDeleteVolume:

@@ -6,8 +6,13 @@
 
 namespace pairstore::simulation {
 
-// The expected contents of volumes and snapshots, by name.
-using CatalogModel = std::map<std::string, SectorValues>;
+struct ModelVolume {
+  SectorValues values;
+  uint64_t origin = 0;  // A snapshot restores only a volume of its origin.
+};
+
+// The expected volumes and snapshots, by name.
+using CatalogModel = std::map<std::string, ModelVolume>;
 
 inline constexpr std::string_view kModelVolumePrefix = "private";
 

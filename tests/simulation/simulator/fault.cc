@@ -13,6 +13,21 @@ bool DamageBudget::try_damage_journal(size_t controller_index) {
   return true;
 }
 
+bool DamageBudget::try_destroy_journal_device(size_t controller_index) {
+  if ((!may_destroy_both_devices_ && devices_.contains(1 - controller_index)) ||
+      !try_damage_journal(controller_index)) {
+    return false;
+  }
+  devices_.insert(controller_index);
+  return true;
+}
+
+bool DamageBudget::try_corrupt_local_log(size_t controller_index) {
+  if (devices_.contains(1 - controller_index)) return false;
+  may_destroy_both_devices_ = false;
+  return try_destroy_journal_device(controller_index);
+}
+
 bool DamageBudget::try_flip_journal_bits(size_t controller_index) {
   const size_t other_index = 1 - controller_index;
   if (journals_.contains(other_index) || flipped_journal_index_ == other_index) return false;

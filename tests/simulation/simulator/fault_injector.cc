@@ -14,10 +14,14 @@ using std::chrono_literals::operator""s;
 // Outlasts P4's limit, so that the end of the fault cannot be what ends a stall.
 constexpr Duration kLongFaultDuration = 19s;
 
-std::vector<FaultType> draw_fault_types(Random& random, FaultMode mode) {
+std::vector<FaultType> draw_fault_types(Random& random, const Profile& profile,
+                                        size_t shelf_count) {
+  const FaultMode mode = profile.fault_mode;
   std::vector<FaultType> all_types;
-  for (const auto& types : {list_process_faults(), list_network_faults(), list_storage_faults(),
-                            list_identity_faults(), list_journal_faults()}) {
+  for (const auto& types :
+       {list_process_faults(), list_network_faults(), list_storage_faults(), list_identity_faults(),
+        list_journal_faults(),
+        profile.has_local_logs() ? list_local_log_faults() : std::vector<FaultType>()}) {
     std::ranges::copy_if(types, std::back_inserter(all_types), [&](const FaultType& type) {
       return mode != FaultMode::kSingle || type.scope == FaultType::Scope::kSingle;
     });
@@ -35,6 +39,9 @@ std::vector<FaultType> draw_fault_types(Random& random, FaultMode mode) {
                                  "power_off_controller", "power_off_machines", "send_false_alert",
                                  "hand_over"});
   types.push_back(*std::ranges::find(all_types, name, &FaultType::name));
+  if (shelf_count > kQuorumShelfCount && random.draw_bool()) {
+    std::ranges::copy(list_shelf_changes(), std::back_inserter(types));
+  }
   return types;
 }
 
@@ -43,7 +50,8 @@ std::vector<FaultType> draw_fault_types(Random& random, FaultMode mode) {
 FaultInjector::FaultInjector(RunContext& context, Workload& workload)
     : context_(context),
       workload_(workload),
-      fault_types_(draw_fault_types(context.random, context.profile.fault_mode)),
+      fault_types_(
+          draw_fault_types(context.random, context.profile, context.cluster.get_shelf_count())),
       damage_(context.profile),
       round_end_condition_(context.cluster.get_operator_process()) {
   get_test_hooks().on_probe = std::bind_front(&FaultInjector::handle_probe, this);
@@ -104,7 +112,7 @@ Task<> FaultInjector::run_fault(size_t controller_index, Duration duration) {
                     .round_end_condition = round_end_condition_,
                     .has_round_ended = has_round_ended_,
                     .controller_index = controller_index,
-                    .shelf_index = random.draw_below(kShelfCount),
+                    .shelf_index = random.draw_below(context_.cluster.get_shelf_count()),
                     .host = random.choose_element(workload_.get_hosts())->get_process(),
                     .duration = duration};
   const size_t fault_number = faults_.size();

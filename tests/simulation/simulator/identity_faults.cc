@@ -7,7 +7,8 @@ namespace pairstore::simulation {
 namespace {
 
 size_t draw_other_shelf_index(const Fault& fault) {
-  return (fault.shelf_index + 1 + fault.context.random.draw_below(kShelfCount - 1)) % kShelfCount;
+  return (fault.shelf_index + 1 + fault.context.random.draw_below(fault.get_shelf_count() - 1)) %
+         fault.get_shelf_count();
 }
 
 Task<> substitute_files(Fault fault, StorageSnapshot images) {

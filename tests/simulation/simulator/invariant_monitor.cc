@@ -11,7 +11,7 @@ InvariantMonitor::InvariantMonitor(RunContext& context) : context_(context) {
     granted_epoch = std::max(granted_epoch, epoch);
   };
   context.on_shelf_files_replaced = std::bind_front(&InvariantMonitor::forget_sole_grants, this);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < context.cluster.get_shelf_count(); ++index) {
     Storage& storage = context.cluster.get_shelf(index).get_storage();
     storage.set_write_observer(
         [this, &storage](const std::string& path, uint64_t /*offset*/, ByteSpan /*data*/) {
@@ -25,7 +25,7 @@ InvariantMonitor::~InvariantMonitor() {
   hooks.on_request_committed = nullptr;
   hooks.on_shelf_write = hooks.on_reservation_granted = nullptr;
   context_.on_shelf_files_replaced = nullptr;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < context_.cluster.get_shelf_count(); ++index) {
     context_.cluster.get_shelf(index).get_storage().set_write_observer(nullptr);
   }
 }

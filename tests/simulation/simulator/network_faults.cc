@@ -22,8 +22,8 @@ Path get_pair_link(const Fault& fault) {
 }
 
 Paths list_shelf_paths(const Fault& fault) {
-  Paths paths(kShelfCount);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  Paths paths(fault.get_shelf_count());
+  for (size_t index = 0; index < fault.get_shelf_count(); ++index) {
     paths[index] = get_path_to(fault, fault.context.cluster.get_shelf(index).get_machine());
   }
   return paths;
@@ -94,6 +94,14 @@ Task<> cut_two_shelves(Fault fault) {
 }
 
 Task<> cut_all_shelves(Fault fault) { return cut_paths(fault, list_shelf_paths(fault)); }
+
+// Only forwarded log writes use these paths.
+Task<> cut_paths_between_shelves(Fault fault) {
+  Paths paths = list_shelf_paths(fault);
+  for (Path& path : paths) path.first = &fault.get_shelf().get_machine();
+  paths.erase(paths.begin() + static_cast<ptrdiff_t>(fault.shelf_index));
+  return cut_paths(fault, paths);
+}
 
 Task<> cut_one_host(Fault fault) {
   return cut_paths(fault, {get_path_to(fault, fault.host.get_machine())});
@@ -166,6 +174,7 @@ std::vector<FaultType> list_network_faults() {
           {"cut_one_shelf", cut_one_shelf},
           {"cut_two_shelves", cut_two_shelves},
           {"cut_all_shelves", cut_all_shelves},
+          {"cut_paths_between_shelves", cut_paths_between_shelves},
           {"cut_one_host", cut_one_host},
           {"cut_all_hosts", cut_all_hosts},
           {"isolate_controller", isolate_controller},

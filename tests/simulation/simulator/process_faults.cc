@@ -53,9 +53,10 @@ Task<> restart_host(Fault fault) {
   co_return;
 }
 
-// Worker 0 is the store's, and readers and encoders follow. A longer stall would be a hang.
+// Worker 0 is the store's. The front-end threads, the acceptor and the encoders follow. A longer
+// stall would be a hang.
 Task<> stall_thread(Fault fault) {
-  constexpr size_t kMaxWorkerCount = 6;
+  constexpr size_t kMaxWorkerCount = 8;
   const Duration duration = std::min(
       fault.duration, fault.context.cluster.get_pool().get_settings().watchdog.hang_timeout);
   fault.get_controller().get_process().stall_worker(

@@ -1,6 +1,7 @@
 #include "simulation/simulator/profile.h"
 
 #include "config/thread_plan.h"
+#include "config/topology.h"
 #include "config/validation.h"
 
 namespace pairstore::simulation {
@@ -70,18 +71,19 @@ std::string Profile::to_string() const {
   const PoolConfig& pool = get_pool();
   return fmt::format(
       "fault_mode={} round_count={} host_count={} capacity_bytes={} data_disks_per_shelf={} "
-      "journal_sync={} recovers_stale_mirror={} peer_timeout={} shelf_timeout={}s "
+      "journal_sync={} local_logs={} recovers_stale_mirror={} peer_timeout={} shelf_timeout={}s "
       "session_expiry={}s reader_count={} neighbour_count={} memory_budget_bytes={} "
-      "disk_bytes_per_second={} has_iscsi_targets={}",
+      "disk_bytes_per_second={} has_iscsi_targets={} shelf_count={}",
       kModeNames[std::to_underlying(fault_mode)], round_count, host_count, pool.capacity_bytes,
-      pool.data_disks_per_shelf, settings.journal.sync,
+      pool.data_disks_per_shelf, settings.journal.sync, has_local_logs(),
       settings.takeover.on_stale_mirror == StaleMirrorPolicy::kRecover,
       settings.detection.is_peer_timeout_adaptive
           ? "auto"
           : fmt::format("{}s", to_seconds(settings.detection.peer_timeout)),
       to_seconds(settings.detection.shelf_timeout), to_seconds(settings.session.expiry),
       plan_threads({.cluster = &cluster.config}, cluster.core_count).reader_count, neighbour_count,
-      cluster.memory_budget_bytes, disk.bytes_per_second, has_iscsi_targets());
+      cluster.memory_budget_bytes, disk.bytes_per_second, has_iscsi_targets(),
+      cluster.config.pairs[0].shelves.size());
 }
 
 Profile generate_profile(uint64_t seed) {
@@ -104,8 +106,16 @@ Profile generate_profile(uint64_t seed) {
   profile.cluster.seed = random.draw_bits();
   if (random.draw_bool(0.8)) profile.cluster.master_key = "master key of the simulated cluster";
   ClusterConfig& config = profile.cluster.config;
+  const bool has_data_shelves = seed - kFirstDataShelfSeed < kDataShelfSeedCount;
+  const size_t shelf_count =
+      has_data_shelves ? random.choose_value({4, 4, 5, 6, 8, 8, 12}) : kQuorumShelfCount;
   config = make_cluster_config(profile.may_fill_pool ? kMiB : 16 * kMiB,
-                               random.choose_value({1, 2, 2, 2, 3}));
+                               random.choose_value({1, 2, 2, 2, 3}), shelf_count);
+  // Disks for three shelves let any data shelf be retired.
+  if (has_data_shelves && random.draw_bool(0.7)) {
+    PoolConfig& pool = config.pairs[0].pools[0];
+    pool.data_disk_size_bytes = get_target_data_disk_size(pool, get_columns_per_shelf(pool));
+  }
   config.pairs[0].pools[0].home_owner_index = random.draw_below(kControllerCount);
   randomize_policies(random, config.settings);
   if (profile.fault_mode != kSingle) {
@@ -117,7 +127,7 @@ Profile generate_profile(uint64_t seed) {
     config.settings.session = {.expiry = config.settings.detection.host_timeout,
                                .max_count = profile.host_count + random.choose_value({3, 5})};
   }
-  profile.cluster.core_count = random.choose_value({1, 6, 64});
+  profile.cluster.core_count = random.choose_value({1, 6, 12, 24});
   randomize_contention(random, profile);
   // The PersistentReservationHost does not repeat its commands after a full pool or an expired
   // session.
@@ -125,6 +135,14 @@ Profile generate_profile(uint64_t seed) {
     add_iscsi_addresses(config);
   }
   randomize_adaptivity(random, config.settings);
+  // Otherwise the light load of most seeds would move the active connections to the loop.
+  if (profile.cluster.core_count > 1 && random.draw_bool(0.7)) {
+    config.settings.threads.mode = ThreadMode::kAlways;
+  }
+  if (seed - kFirstLocalLogSeed < kLocalLogSeedCount) {
+    config.settings.journal = {};
+    config.settings.detection.compare_speed = true;
+  }
   PAIRSTORE_CHECK(validate_cluster_config(config));
   return profile;
 }

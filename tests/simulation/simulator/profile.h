@@ -39,12 +39,22 @@ struct Profile {
 
   [[nodiscard]] const PoolConfig& get_pool() const { return cluster.config.pairs[0].pools[0]; }
   [[nodiscard]] bool is_journal_synced() const { return cluster.config.settings.journal.sync; }
+  [[nodiscard]] bool has_local_logs() const {
+    return cluster.config.settings.journal.uses_local_logs(/*is_pool_default=*/true);
+  }
   // If so, the run has a PersistentReservationHost.
   [[nodiscard]] bool has_iscsi_targets() const {
     return cluster.config.pairs[0].controllers[0].has_iscsi_target();
   }
   [[nodiscard]] std::string to_string() const;
 };
+
+// The seeds in this range have 4 to 12 shelves, and all others have three.
+inline constexpr uint64_t kFirstDataShelfSeed = 1'000'000;
+inline constexpr uint64_t kDataShelfSeedCount = 1'000'000;
+// Only the seeds in this range have local logs and detection.compare_speed.
+inline constexpr uint64_t kFirstLocalLogSeed = 2'000'000;
+inline constexpr uint64_t kLocalLogSeedCount = 1'000'000;
 
 Profile generate_profile(uint64_t seed);
 

@@ -107,17 +107,33 @@ std::optional<size_t> Simulation::find_controller_with_torn_tail() {
 // record.
 void Simulation::restore_service(const DamageBudget& damage) {
   const std::set<size_t>& damaged_journals = damage.get_damaged_journals();
-  if (damaged_journals.empty() || wait_for_owner()) return;
-  if (const auto index = find_controller_with_torn_tail(); index && damage.has_damaged_shelf()) {
+  // A flipped bit in an uncommitted record ends the owner's chain early, so a log disk counts too.
+  const bool may_need_operator =
+      !damaged_journals.empty() || (damage.has_flipped_journal() && damage.has_damaged_shelf());
+  if (!may_need_operator || wait_for_owner()) return;
+  if (const auto index = find_controller_with_torn_tail();
+      index && damage.has_damaged_shelf() && !damaged_journals.empty()) {
     record_probe("simulator.accepted_torn_tail");
     accept_data_loss(*index);  // Every acknowledged write must remain.
     return;
   }
+  const bool has_lost_local_log =
+      context_.profile.has_local_logs() && damage.count_destroyed_devices() > 0;
+  const bool is_first_waiting = is_waiting_for_absent_node(context_.cluster.get_controller(0));
   const bool is_waiting_for_log_disk =
-      damage.has_damaged_shelf() &&
-      (is_waiting_for_absent_node(context_.cluster.get_controller(0)) ||
-       is_waiting_for_absent_node(context_.cluster.get_controller(1)));
-  if (context_.profile.is_journal_synced() && !is_waiting_for_log_disk) return;
+      (damage.has_damaged_shelf() || has_lost_local_log) &&
+      (is_first_waiting || is_waiting_for_absent_node(context_.cluster.get_controller(1)));
+  const bool has_durable_copy =
+      context_.profile.is_journal_synced() &&
+      (!context_.profile.has_local_logs() || damage.count_destroyed_devices() < kControllerCount);
+  if ((has_durable_copy || damaged_journals.empty()) && !is_waiting_for_log_disk) return;
+  // The waiting controller was then restored from a copy, which rules out --from-disk-log.
+  if (is_waiting_for_log_disk && has_lost_local_log &&
+      damage.count_destroyed_devices() == kControllerCount) {
+    is_rollback_allowed_ = true;
+    accept_data_loss(is_first_waiting ? 0 : 1);
+    return;
+  }
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Status status = context_.world.run_task(context_.cluster.take_over_from_disk_log(index));
     if (status) {
@@ -126,7 +142,7 @@ void Simulation::restore_service(const DamageBudget& damage) {
     }
     context_.logger.log_info("takeover from the disk log failed: {}", status.error().message);
   }
-  if (context_.profile.is_journal_synced() || wait_for_owner()) return;
+  if (has_durable_copy || wait_for_owner()) return;
   is_rollback_allowed_ = damaged_journals.size() == kControllerCount;
   if (is_rollback_allowed_) accept_data_loss(context_.random.draw_below(kControllerCount));
 }
@@ -152,7 +168,7 @@ void Simulation::wait_until_healthy() {
     context_.logger.log_info("takeover obstacle of {}: {}", controller.get_name(),
                              controller.get_status().takeover_obstacle());
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     context_.logger.log_info("record on {}: {}", cluster.get_shelf(index).get_name(),
                              describe_record(read_stored_record(cluster.get_shelf(index))));
   }

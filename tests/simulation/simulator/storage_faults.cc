@@ -18,7 +18,7 @@ Task<> power_off_controller(Fault fault) {
 }
 
 Task<> replace_journal(Fault fault, StorageSnapshot snapshot, bool reboots) {
-  if (!fault.damage.try_damage_journal(fault.controller_index)) co_return;
+  if (!fault.damage.try_destroy_journal_device(fault.controller_index)) co_return;
   SimulatedController& controller = fault.get_controller();
   fault.context.logger.log_info("replaces the journal of {}", controller.get_name());
   controller.kill();
@@ -41,7 +41,8 @@ Task<> roll_back_journal(Fault fault) {
 
 Task<> power_off_shelf(Fault fault) {
   fault.get_shelf().power_off();
-  if (fault.context.random.draw_bool(kLogDamageProbability) &&
+  if (fault.shelf_index < kQuorumShelfCount &&
+      fault.context.random.draw_bool(kLogDamageProbability) &&
       fault.damage.try_damage_shelf(fault.shelf_index)) {
     damage_log_disk(fault.context, fault.shelf_index);
   }
@@ -50,8 +51,8 @@ Task<> power_off_shelf(Fault fault) {
 }
 
 Task<> inject_on_all_shelves(Task<> (*inject)(Fault), Fault fault) {
-  std::array<Task<>, kShelfCount> faults;
-  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+  std::vector<Task<>> faults(fault.get_shelf_count());
+  for (fault.shelf_index = 0; fault.shelf_index < fault.get_shelf_count(); ++fault.shelf_index) {
     faults[fault.shelf_index] = inject(fault);
   }
   for (const Task<>& shelf_fault : faults) co_await shelf_fault;
@@ -93,7 +94,7 @@ Task<> power_off_machines(Fault fault) {
     fault.controller_index = 1 - fault.controller_index;
     start_outage(power_off_controller);
   }
-  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+  for (fault.shelf_index = 0; fault.shelf_index < fault.get_shelf_count(); ++fault.shelf_index) {
     start_outage(power_off_shelf);
   }
   for (const Task<>& outage : outages) co_await outage;
@@ -116,13 +117,15 @@ Task<> wipe_shelf(Fault fault) {
     co_await replace_shelf_files(fault, no_files);
 }
 
-// Beside other faults, a rollback is covered only if the other shelves' records expose it.
+// Beside other faults, a rollback is covered only if the other shelves' records expose it. They
+// always do for a data shelf, by its disks' write generations.
 Task<> roll_back_shelf(Fault fault) {
   SimulatedCluster& cluster = fault.context.cluster;
   const StorageSnapshot snapshot = fault.get_shelf().get_storage().take_snapshot();
   const proto::MailboxRecord old_record = read_stored_record(fault.get_shelf());
   co_await fault.wait_until_end();
   const bool is_covered = fault.context.profile.fault_mode == FaultMode::kSingle ||
+                          fault.shelf_index >= kQuorumShelfCount ||
                           is_rollback_detectable(cluster, fault.shelf_index, old_record);
   if (is_covered && fault.damage.try_damage_shelf(fault.shelf_index)) {
     co_await replace_shelf_files(fault, snapshot);
@@ -237,8 +240,8 @@ Task<> fail_data_reads(Fault fault) {
                                 conditions.failing_path_substring,
                                 conditions.read_failure_probability);
   fault.context.may_reads_fail = true;
-  std::array<Task<>, kShelfCount> failures;
-  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+  std::vector<Task<>> failures(fault.get_shelf_count());
+  for (fault.shelf_index = 0; fault.shelf_index < fault.get_shelf_count(); ++fault.shelf_index) {
     failures[fault.shelf_index] = apply_disk_conditions(fault, conditions);
   }
   for (const Task<>& failure : failures) co_await failure;

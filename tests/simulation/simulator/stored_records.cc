@@ -25,7 +25,7 @@ void write_stored_record(SimulatedShelf& shelf, const proto::MailboxRecord& reco
 
 proto::MailboxRecord read_newest_record(SimulatedCluster& cluster) {
   proto::MailboxRecord newest;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     proto::MailboxRecord record = read_stored_record(cluster.get_shelf(index));
     if (get_record_version(record) > get_record_version(newest)) newest = std::move(record);
   }
@@ -37,15 +37,17 @@ std::string describe_record(const proto::MailboxRecord& record) {
     return fmt::format("{}:{}", position.epoch(), position.lsn());
   };
   return fmt::format(
-      "epoch={} version={} owner={} {} checkpoint={} disk_log_start={} committed={}",
+      "epoch={} version={} owner={} {} checkpoint={} disk_log_start={} committed={} "
+      "local_log_end={}",
       record.epoch(), record.version(), record.current_owner(),
       proto::MirrorState_Name(record.mirror_state()), describe_position(record.checkpoint()),
-      describe_position(record.disk_log_start()), describe_position(record.committed()));
+      describe_position(record.disk_log_start()), describe_position(record.committed()),
+      record.local_log_ids().empty() ? "none" : describe_position(record.local_log_end()));
 }
 
 bool is_rollback_detectable(SimulatedCluster& cluster, size_t shelf_index,
                             const proto::MailboxRecord& old_record) {
-  for (size_t other_index = 0; other_index < kShelfCount; ++other_index) {
+  for (size_t other_index = 0; other_index < kQuorumShelfCount; ++other_index) {
     if (other_index == shelf_index) continue;
     const proto::MailboxRecord record = read_stored_record(cluster.get_shelf(other_index));
     if (record.shelf_versions().empty()) return false;

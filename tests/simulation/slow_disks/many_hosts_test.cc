@@ -102,7 +102,7 @@ class ManyHostsTest : public testing::TestWithParam<uint64_t> {
 
  private:
   void set_device_rate(uint64_t bytes_per_second) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).get_storage().get_conditions().bytes_per_second = bytes_per_second;
     }
   }

@@ -56,7 +56,7 @@ class RepeatedCheckpointTest : public testing::TestWithParam<RepeatedCheckpointC
         world_.run_task(create_volume(cluster_.add_client("admin"), "volume", kBusyVolumeSize))
             .value();
     world_.run_for(3s);
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).set_data_write_limit(GetParam().data_kib_per_second * kKiB);
     }
     for (size_t host_index = 0; host_index < kBusyHostCount; ++host_index) {

@@ -63,7 +63,7 @@ class SlowDisksTest : public testing::TestWithParam<SlowDisksCase> {
     ASSERT_TRUE(
         world_.run_task(write_volume(database_, table_id_, 0, make_data(0, kDatabaseVolumeSize))));
     world_.run_for(3s);
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).get_storage().get_conditions().bytes_per_second =
           GetParam().device_mib_per_second * kMiB;
     }
@@ -229,7 +229,7 @@ using SlowCheckpointsTest = SlowDisksTest;
 
 // The second takeover is by a controller that has not seen a whole checkpoint.
 TEST_P(SlowCheckpointsTest, NewOwnerKeepsSpaceForTheDatabaseUntilItsFirstCheckpoint) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     cluster_.get_shelf(index).set_data_write_limit(kMiB / 2);
   }
   start_load();
@@ -245,7 +245,7 @@ TEST_P(SlowCheckpointsTest, NewOwnerKeepsSpaceForTheDatabaseUntilItsFirstCheckpo
 }
 
 TEST_P(SlowCheckpointsTest, RepeatedHandoversLetEachCheckpointFinish) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     cluster_.get_shelf(index).set_data_write_limit(kMiB / 2);
   }
   start_load();
@@ -279,7 +279,7 @@ TEST_P(SlowDisksRecoveryTest, DiskLogIsRecoveredAfterBothControllersLosePower) {
 }
 
 TEST_P(SlowDisksRecoveryTest, CheckpointsCompleteUnderALowDataWriteLimit) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     cluster_.get_shelf(index).set_data_write_limit(128 * kKiB);
   }
   start_load();

@@ -116,7 +116,7 @@ class SlowShelfFixture : public testing::TestWithParam<SlowShelfCase> {
   }
 
   void set_device_rates(uint64_t mib_per_second) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       get_disk_conditions(index).bytes_per_second = mib_per_second * kMiB;
     }
   }
@@ -283,7 +283,7 @@ TEST_P(OneSlowShelfTest, IsBypassedUntilItRecovers) {
 TEST_P(OneSlowShelfTest, DoesNotSetTheLatencyOfALightLoad) {
   start_database();
   const HostLatencies before = measure_hosts("before", 2s);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     start_slowdown(index);
     world_.run_for(7s);
     const HostLatencies after = measure_hosts("after", 5s);
@@ -362,7 +362,7 @@ class AllShelvesSlowTest : public SlowShelfFixture {
   Task<> write_for_another_pool() {
     const Bytes data(align_down(GetParam().slow_mib_per_second * kMiB * 6 / 5, kBlockSize));
     for (size_t index = 0;; ++index) {
-      Process& process = cluster_.get_shelf(index % kShelfCount).get_process();
+      Process& process = cluster_.get_shelf(index % kQuorumShelfCount).get_process();
       const auto file = process.open_disk_file("/other-pool.disk", data.size()).value();
       file->write(0, data, Durability::kVolatile, [](const Status&) {});
       co_await sleep_for(clock_, 4700ms);

@@ -23,13 +23,18 @@ struct NetworkFault {
   const char* name;
   LinkConditions conditions;
   bool has_journal_sync = true;
+  bool has_default_settings = false;  // Local logs, and detection.compare_speed.
 };
 
-ClusterOptions make_impaired_cluster_options(bool has_journal_sync) {
+ClusterOptions make_impaired_cluster_options(const NetworkFault& fault) {
   spdlog::set_level(spdlog::level::err);
   ClusterOptions options{.seed = 1U + GTEST_FLAG_GET(random_seed)};
   options.config.pairs[0].journal_size_bytes = 32 * kMiB;
-  options.config.settings.journal.sync = has_journal_sync;
+  options.config.settings.journal.sync = fault.has_journal_sync;
+  if (fault.has_default_settings) {
+    options.config.settings.journal = {};
+    options.config.settings.detection.compare_speed = true;
+  }
   options.config.settings.giveback = {.automatic = true, .stable_period = 2s};
   return options;
 }
@@ -50,7 +55,7 @@ class ImpairedControllerTest : public testing::TestWithParam<NetworkFault> {
       world_.get_network().get_conditions(machine, peer, plane) = conditions;
       world_.get_network().get_conditions(peer, machine, plane) = conditions;
     };
-    for (size_t index = 0; index < kShelfCount && (peers & kShelves) != 0; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount && (peers & kShelves) != 0; ++index) {
       set_path(cluster_.get_shelf(index).get_machine());
     }
     if ((peers & kHosts) != 0) set_path(host_process_.get_machine());
@@ -89,7 +94,7 @@ class ImpairedControllerTest : public testing::TestWithParam<NetworkFault> {
     EXPECT_TRUE(cluster_.wait_until_healthy());
   }
 
-  SimulatedCluster cluster_{make_impaired_cluster_options(GetParam().has_journal_sync)};
+  SimulatedCluster cluster_{make_impaired_cluster_options(GetParam())};
   World& world_ = cluster_.get_world();
   VolumeId volume_id_ = 0;
 
@@ -200,6 +205,7 @@ TEST_P(ImpairedControllerTest, DiskLogReplacesTheMirrorOfALatePartner) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, ImpairedControllerTest,
                          testing::Values(NetworkFault{"Loss", kLossyPath},
+                                         NetworkFault{"LossWithDefaults", kLossyPath, true, true},
                                          NetworkFault{"LossWithoutSync", kLossyPath, false},
                                          NetworkFault{"Latency", kDistantPath},
                                          NetworkFault{"Cap", kCappedPath}),
@@ -241,7 +247,8 @@ TEST_P(LoadedControllerTest, PoolStaysBehindALongQueue) {
   start_readers();
   set_conditions(0, kAllPeers, kDistantPath);
   EXPECT_LT(measure_longest_latency(12s), 5s);
-  EXPECT_EQ(get_takeover_count(), 0);
+  // A comparison can find that the partner meets no such queue at a higher rate.
+  EXPECT_LE(get_takeover_count(), GetParam().has_default_settings ? 1 : 0);
 }
 
 TEST_P(LoadedControllerTest, PoolStaysIfTheShelvesAreLossyForBothControllers) {
@@ -254,7 +261,8 @@ TEST_P(LoadedControllerTest, PoolStaysIfTheShelvesAreLossyForBothControllers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, LoadedControllerTest,
-                         testing::Values(NetworkFault{"Loss", kLossyPath}),
+                         testing::Values(NetworkFault{"Loss", kLossyPath},
+                                         NetworkFault{"LossWithDefaults", kLossyPath, true, true}),
                          [](const auto& info) { return info.param.name; });
 
 using MirrorBypassTest = ImpairedControllerTest;
@@ -289,6 +297,7 @@ TEST_P(MirrorBypassTest, CongestionOfAllPathsKeepsTheMirror) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, MirrorBypassTest,
                          testing::Values(NetworkFault{"Loss", kLossyPath},
+                                         NetworkFault{"LossWithDefaults", kLossyPath, true, true},
                                          NetworkFault{"LossWithoutSync", kLossyPath, false}),
                          [](const auto& info) { return info.param.name; });
 

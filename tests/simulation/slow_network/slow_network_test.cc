@@ -48,7 +48,7 @@ class SlowNetworkTest : public testing::TestWithParam<uint64_t> {
   Task<> inject_packet_losses() {
     const Machine& owner = cluster_.get_controller(0).get_machine();
     for (size_t index = 0;; ++index) {
-      const Machine& shelf = cluster_.get_shelf(index % kShelfCount).get_machine();
+      const Machine& shelf = cluster_.get_shelf(index % kQuorumShelfCount).get_machine();
       network_.set_one_way_cut(owner, shelf, true);
       co_await sleep_for(clock_, 200ms);
       network_.set_one_way_cut(owner, shelf, false);
@@ -107,7 +107,7 @@ TEST_P(SlowNetworkTest, SurvivorRarelyWritesTheSpareLogDisk) {
 TEST_P(SlowNetworkTest, SurvivorStopsWaitingForOneSlowShelf) {
   cluster_.get_controller(0).kill();
   const Machine& survivor = cluster_.get_controller(1).get_machine();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     network_.set_all_conditions({});
     LinkConditions& link =
         network_.get_conditions(survivor, cluster_.get_shelf(index).get_machine());
@@ -130,7 +130,7 @@ TEST_P(SlowNetworkTest, SteadyPacketLossRollsBackNoCheckpoint) {
 
 TEST_P(SlowNetworkTest, FrozenShelfPausesASurvivorForLessThan50MillisecondsAfterCongestion) {
   cluster_.get_controller(0).kill();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     network_.set_all_conditions(kCongestedLink);
     run_load(3s, /*read_fraction=*/0.5);
     network_.set_all_conditions({});

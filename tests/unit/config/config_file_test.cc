@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/secret_text.h"
 #include "config/settings_table.h"
 #include "config/topology.h"
 
@@ -54,6 +55,28 @@ class ConfigFileTest : public testing::Test {
   fs::path directory_;
 };
 
+TEST_F(ConfigFileTest, SecretIgnoresOnlyALeadingByteOrderMark) {
+  const std::string secret = "0123456789abcdef";
+  for (const std::string& contents : list_marked_encodings(secret)) {
+    std::ofstream(directory_ / "secret") << contents;
+    EXPECT_EQ(load_text(kValidFile).value().secret, secret);
+  }
+  std::ofstream(directory_ / "secret") << "\n\xEF\xBB\xBF" << secret;
+  EXPECT_EQ(load_text(kValidFile).value().secret, "\xEF\xBB\xBF" + secret);
+}
+
+TEST_F(ConfigFileTest, ReadsAVersionedLineAndWritesAPlainKey) {
+  ClusterConfig config = load_text(kValidFile).value();
+  config.pairs[0].controllers[0].iscsi_address = {.host = "127.0.0.1", .port = 7020};
+  config.pairs[0].controllers[1].iscsi_address = {.host = "127.0.0.1", .port = 7030};
+  const std::string text = format_cluster_config(config, directory_);
+  EXPECT_THAT(text, testing::Not(HasSubstr("#")));
+  const std::string versioned_text =
+      absl::StrReplaceAll(text, {{"\niscsi_address", "\n#@since-0.2 iscsi_address"}});
+  ASSERT_NE(versioned_text, text);
+  EXPECT_EQ(format_cluster_config(load_text(versioned_text).value(), directory_), text);
+}
+
 TEST_F(ConfigFileTest, AppliesDefaultsAndResolvesPathsAgainstTheFile) {
   const ClusterConfig config = load_text(kValidFile).value();
   EXPECT_EQ(config.secret, "0123456789abcdef");
@@ -81,6 +104,7 @@ TEST_F(ConfigFileTest, WrittenFileLoadsToTheSameConfiguration) {
   ASSERT_TRUE(apply_assignment(config.settings, "session.max_count=7"));
   ASSERT_TRUE(apply_assignment(config.settings, "checkpoint.interval=1500us"));
   config.pairs[0].shelves[1].directory = "/srv/quote\" backslash\\ \xC3\xA9";
+  config.pairs[0].shelves[1].device_patterns = {"/dev/disk/by-id/nvme-*", "/dev/\"quoted\""};
   const std::string text = format_cluster_config(config, directory_);
   EXPECT_THAT(text, HasSubstr("directory = \"s0\""));
 
@@ -89,6 +113,7 @@ TEST_F(ConfigFileTest, WrittenFileLoadsToTheSameConfiguration) {
   EXPECT_EQ(loaded.settings.session.max_count, 7U);
   EXPECT_EQ(loaded.settings.checkpoint.interval, std::chrono::microseconds(1500));
   EXPECT_EQ(loaded.pairs[0].shelves[1].directory, config.pairs[0].shelves[1].directory);
+  EXPECT_EQ(loaded.pairs[0].shelves[1].device_patterns, config.pairs[0].shelves[1].device_patterns);
   EXPECT_EQ(format_cluster_config(loaded, directory_), text);
 }
 
@@ -173,12 +198,18 @@ TEST_F(ConfigFileTest, ErrorNamesTheValueAndTheCause) {
       {"journal_size", "journal", "line 6: unknown key 'journal'"},
       {"link_address = \":7002\"", "link = 1", "line 7: unknown key 'link'"},
       {", address = 7010", "", "line 10: required key 'address' is missing"},
-      {"{name = \"s1\", address = 7010},", "", "exactly 3 [[pairs.shelves]] tables, not 2"},
+      {"{name = \"s1\", address = 7010},", "", "3 to 12 [[pairs.shelves]] tables, not 2"},
       {"home_owner = \"b\"", "home_owner = \"c\"", "line 13: home_owner 'c' is not in pair"},
       {"\"p1\"", "\"p0\"", "'p0' is used twice"},
       {"\"s1\"", "\"a-watchdog\"", "'a-watchdog' is used twice"},
       {"\"p1\"", "\"../p1\"", "'../p1' is not a valid name"},
       {"7010", "7009", "address of s0 and address of s1 overlap at 127.0.0.1:7009"},
+      {"7010", "7010, devices = '/dev/sdb'", "line 10: devices must be a list"},
+      {"7010", "7010, devices = []", "line 10: devices must be a list"},
+      {"7010", "7010, devices = ['a', 1]", "line 10: devices must be a list"},
+      {"7010", "7010, has_data_disks = 'false'", "must be true or false"},
+      {"7010", "7010, has_data_disks = false", "has 2 shelves with data disks, but needs 3"},
+      {"7010", "7010, has_data_disks = false, devices = ['a']", "s1 has both devices and"},
       {"7012", "65535", "exceeds 65535"},
       {"disks/../s0", "s1", "s0 and s1 both use directory"},
       {"64M", "3M", "need from 4M to 128G"},

@@ -58,6 +58,61 @@ class MemoryBudgetTest : public testing::Test {
   std::list<FakeConnection> connections_;
 };
 
+// The part of a front-end thread, and that of its pool's loop.
+class MemoryBudgetPartsTest : public testing::Test {
+ protected:
+  static void fill_part(MemoryBudget& part, std::list<FakeConnection>& connections) {
+    for (int index = 0; index < 1000; ++index) {
+      FakeConnection& connection = connections.emplace_back(part);
+      while (connection.try_read(kLargeRequestBytes)) {
+      }
+    }
+  }
+
+  simulation::World world_;
+  simulation::Process& process_ = world_.add_process("controller");
+  MemoryBudget first_part_{process_, MemoryBudget::kDefaultSize, Logger("test"), 2};
+  MemoryBudget second_part_{process_, first_part_, 1, [](const std::string& /*message*/) {}};
+  std::list<FakeConnection> first_connections_;
+  std::list<FakeConnection> second_connections_;
+};
+
+TEST_F(MemoryBudgetPartsTest, PartsShareOneLimit) {
+  fill_part(first_part_, first_connections_);
+  const uint64_t used_bytes = first_part_.get_used_bytes();
+  EXPECT_GT(used_bytes, kGeneralShare / 2);
+  fill_part(second_part_, second_connections_);
+  EXPECT_EQ(first_part_.get_used_bytes(), used_bytes);
+
+  first_connections_.clear();
+  world_.run_for(std::chrono::milliseconds(2));
+  EXPECT_GT(first_part_.get_used_bytes(), kGeneralShare / 2);
+  EXPECT_LE(first_part_.get_used_bytes(), kGeneralShare);
+}
+
+TEST_F(MemoryBudgetPartsTest, BusyPartLeavesMemoryToAPartThatHoldsNone) {
+  fill_part(first_part_, first_connections_);
+  FakeConnection& waiting = second_connections_.emplace_back(second_part_);
+  ASSERT_FALSE(waiting.try_read(kLargeRequestBytes));
+  for (FakeConnection& connection : first_connections_) {
+    connection.set_output(0);
+    std::ignore = connection.try_read(kLargeRequestBytes);
+  }
+  world_.run_for(std::chrono::milliseconds(2));
+  EXPECT_EQ(waiting.grant_count, 1);
+}
+
+TEST_F(MemoryBudgetPartsTest, StalledConnectionsAreClosedForThoseOfAnotherPart) {
+  for (int index = 0; index < 550; ++index) {
+    first_connections_.emplace_back(first_part_).set_output(300 * kKiB);
+  }
+  world_.run_for(10s);
+  ASSERT_EQ(first_part_.get_eviction_count(), 0);
+  ASSERT_FALSE(second_connections_.emplace_back(second_part_).try_read(kLargeRequestBytes));
+  world_.run_for(1s);
+  EXPECT_GT(first_part_.get_eviction_count(), 0);
+}
+
 TEST_F(MemoryBudgetTest, OneConnectionHolds64LargestRequestsAndResumesAfterADrain) {
   add_stopped_readers(1);
   FakeConnection& connection = connections_.front();

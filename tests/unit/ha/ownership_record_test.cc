@@ -36,7 +36,7 @@ struct AdoptedRecord {
     *record.mutable_disk_log_start() = encode_position(make_position(disk_log_start));
     *record.mutable_committed() = encode_position(make_position(20));
     record.set_takeover_epoch(takeover_epoch);
-    if (takeover_epoch != 0) record.set_feature_level(kThirdFeatureLevel);
+    if (takeover_epoch != 0) record.set_feature_level(get_required_level(Feature::kEpochEnds));
     record.set_is_disk_log_complete(is_log_complete);
     for (const Lsn lsn : earlier_starts)
       *record.add_earlier_disk_log_starts() = encode_position(make_position(lsn));

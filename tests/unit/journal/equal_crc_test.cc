@@ -10,8 +10,8 @@ namespace {
 class EqualCrcTest : public testing::Test {
  public:
   EqualCrcTest() {
-    old_write = append_write(kThirdFeatureLevel);
-    new_write = append_write(kFourthFeatureLevel);
+    old_write = append_write(get_required_level(Feature::kLogGroups));
+    new_write = append_write(get_required_level(Feature::kXxh3Checksums));
   }
 
   JournalRecord append_write(FeatureLevel level) {

@@ -52,6 +52,22 @@ class GroupParityTest : public testing::Test {
   std::mt19937 generator_;
 };
 
+TEST_F(GroupParityTest, FreeBytesExcludeTheCheckpointedStartOfALiveGroup) {
+  append_command(5 * kBlockSize);
+  const JournalPosition checkpoint = ring.get_head();
+  ring.pad_with_parity(1, 0, 0);
+  const JournalPosition group_end = ring.get_head();
+  ring.truncate_prefix(checkpoint);
+  EXPECT_EQ(group_end.offset + ring.get_free_bytes(), kParityRingSize);
+
+  // A mirror and a restarted owner find the group's start in its descriptor.
+  ring.reset(checkpoint);
+  ASSERT_TRUE(ring.extend_chain(group_end.offset));
+  EXPECT_EQ(group_end.offset + ring.get_free_bytes(), kParityRingSize);
+  ring.truncate_prefix(group_end);
+  EXPECT_EQ(ring.get_free_bytes(), kParityRingSize);
+}
+
 // The sizes end the record at every offset of a block, and the groups wrap many times.
 TEST_F(GroupParityTest, RebuildsAnyRunOfOneSectorPerLane) {
   for (uint32_t size = 0; size < 3 * kBlockSize; size += kRecordAlignment) {

@@ -25,13 +25,14 @@ RecordHeader make_appended_write_header(FeatureLevel level) {
 }
 
 TEST(HeaderChecksumTest, ThirdLevelStoresNone) {
-  const RecordHeader header = make_appended_write_header(kThirdFeatureLevel);
+  const RecordHeader header = make_appended_write_header(get_required_level(Feature::kLogGroups));
   EXPECT_EQ(header.allocation_bytes, kMaxWriteAllocationBytes);
   EXPECT_FALSE(has_valid_header_checksum(header));
 }
 
 TEST(HeaderChecksumTest, WriteAndLostWriteKeepTheirAllocation) {
-  const RecordHeader header = make_appended_write_header(kFourthFeatureLevel);
+  const RecordHeader header =
+      make_appended_write_header(get_required_level(Feature::kXxh3Checksums));
   EXPECT_TRUE(has_valid_header_checksum(header));
   EXPECT_EQ(header.get_allocation_bytes(), kMaxWriteAllocationBytes);
   const Bytes record = make_lost_write(header);
@@ -42,7 +43,8 @@ TEST(HeaderChecksumTest, WriteAndLostWriteKeepTheirAllocation) {
 
 TEST(HeaderChecksumTest, DetectsEveryWrongByteAndEveryTwoWrongBits) {
   using HeaderBytes = std::array<uint8_t, sizeof(RecordHeader)>;
-  const auto intact = std::bit_cast<HeaderBytes>(make_appended_write_header(kFourthFeatureLevel));
+  const auto intact = std::bit_cast<HeaderBytes>(
+      make_appended_write_header(get_required_level(Feature::kXxh3Checksums)));
   for (size_t index = sizeof(RecordHeader::crc); index < intact.size(); ++index) {
     for (unsigned mask = 1; mask <= UCHAR_MAX; ++mask) {
       HeaderBytes damaged = intact;

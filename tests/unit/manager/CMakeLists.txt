@@ -1,1 +1,1 @@
-pairstore_add_test(manager pairstore_manager)
+pairstore_add_test(manager pairstore_manager pairstore_pool)

@@ -90,14 +90,14 @@ TEST_F(RecordReplayerTest, OwnerJournalsCredentialAliasesAndIqnsOnlyFromTheThird
     *map_command.mutable_host_command()->mutable_access()->mutable_map_volume()->mutable_host() =
         host;
 
-    replication.feature_level = kThirdFeatureLevel - 1;
+    replication.feature_level = get_required_level(Feature::kHostAttributes) - 1;
     for (const proto::JournalCommand& command : {put_command, map_command}) {
       const Status status = writer.append_command({}, command);
       ASSERT_FALSE(status);
       EXPECT_EQ(status.error().code, ErrorCode::kFailedPrecondition);
       EXPECT_EQ(get_last_record_type(), RecordType::kRefusal);
     }
-    replication.feature_level = kThirdFeatureLevel;
+    replication.feature_level = get_required_level(Feature::kHostAttributes);
     EXPECT_TRUE(writer.append_command({}, put_command));
   }
 }

@@ -1,1 +1,1 @@
-pairstore_add_test(runtime pairstore_runtime)
+pairstore_add_test(runtime pairstore_runtime pairstore_simulated_runtime)

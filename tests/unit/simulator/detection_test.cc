@@ -214,7 +214,7 @@ bool is_possibly_reverted_owner_fenced(bool is_owner_adaptive, bool does_link_pa
   } else {
     scenario.network.set_two_way_cut(owner, partner, true, NetworkPlane::kPairLink);
   }
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     scenario.network.reset_connections(owner, scenario.cluster.get_shelf(index).get_machine());
   }
   return has_partner_taken_over_after(scenario, 15s);

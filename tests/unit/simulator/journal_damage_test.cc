@@ -257,7 +257,7 @@ TEST_F(JournalDamageTest, AnAcceptedLossKeepsTheWritesAfterADamagedOne) {
   owner.start();
   world.run_for(3s);
   // Keeps the lost write in the journal, so that the mirror receives it.
-  for (size_t index = 0; index < kShelfCount; ++index)
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
     cluster.get_shelf(index).set_data_write_limit(kBlockSize);
   ASSERT_TRUE(world.run_task(cluster.accept_data_loss(kOwnerIndex)));
   PoolClient& reader = cluster.add_client("reader");
@@ -276,7 +276,7 @@ TEST_F(JournalDamageTest, AnAcceptedLossKeepsTheWritesAfterADamagedOne) {
   ASSERT_GT(partner.get_status().journal_used_bytes(), data.size());
   owner.kill();
   expect_only_damaged_write_fails();
-  for (size_t index = 0; index < kShelfCount; ++index)
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
     cluster.get_shelf(index).set_data_write_limit(0);
   ASSERT_TRUE(wait_until_journal_is_empty(partner));
   expect_only_damaged_write_fails();
@@ -310,7 +310,7 @@ TEST_F(JournalDamageTest, DamageToAnInheritedUnacknowledgedRecordIsNoGap) {
 
 TEST_F(JournalDamageTest, DamageToARecordThatAResyncRetainedIsNoSilentLoss) {
   const auto set_log_failure_probability = [this](double probability) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).get_storage().get_conditions() = {
           .write_failure_probability = probability, .failing_path_substring = "log"};
     }

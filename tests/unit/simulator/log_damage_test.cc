@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
+#include "journal/record.h"
 #include "shelf/server/shelf_disk.h"
 #include "simulation/simulator/stored_records.h"
 
@@ -70,7 +71,7 @@ class LoggedPair {
       controller.power_off();
       controller.get_machine().get_storage().restore_snapshot(files);
     }
-    for (size_t index = 0; index < kShelfCount; ++index) cluster.get_shelf(index).power_off();
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) cluster.get_shelf(index).power_off();
     locate_writes(is_mailbox_current);
   }
 
@@ -82,7 +83,7 @@ class LoggedPair {
   }
 
   void set_shelf_paths_cut(SimulatedController& controller, bool is_cut) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       world.get_network().set_two_way_cut(controller.get_machine(),
                                           cluster.get_shelf(index).get_machine(), is_cut);
     }
@@ -183,7 +184,7 @@ class LoggedPair {
   }
 
   void start_shelves(std::optional<size_t> absent_index = std::nullopt) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       if (index != absent_index) cluster.get_shelf(index).power_on();
     }
   }
@@ -236,7 +237,7 @@ class LoggedPair {
   }
 
   void locate_writes(bool is_mailbox_current) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       if (const auto offset = find_payload(get_log(index), kLastWriteIndex)) {
         holders.push_back(index);
         first_offset_ = *offset - sizeof(RecordHeader) - (kLastWriteIndex * kGroupSize);
@@ -560,7 +561,7 @@ size_t count_writes_after_second_rollback(Duration duration, Mutation mutation) 
   pair.world.run_for(duration);
   pair.owner.power_off();
   pair.erase_journal(0);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     pair.cluster.get_shelf(index).power_off();
     pair.damage_write(pair.get_log(index), 6, LogDamage::kGroup);
   }
@@ -580,7 +581,7 @@ TEST(LogTailTest, NoRecoveryRestoresTheWritesThatARollbackDiscarded) {
 }
 
 TEST(LogTailTest, ACleanTailNeedsOnlyTwoShelvesAndACommand) {
-  for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
+  for (size_t absent_index = 0; absent_index < kQuorumShelfCount; ++absent_index) {
     LoggedPair pair;
     pair.write_and_cut_power();
     pair.erase_journals();
@@ -715,7 +716,7 @@ TEST(LogTailTest, ARecordThatOneDiskLacksOrAFenceHasTruncatedIsNoGap) {
 }
 
 TEST(LogTailTest, ATornTailNeedsNoShelfThatWasDownBefore) {
-  for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
+  for (size_t absent_index = 0; absent_index < kQuorumShelfCount; ++absent_index) {
     LoggedPair pair;
     pair.cluster.get_shelf(absent_index).power_off();
     pair.world.run_for(5s);
@@ -744,7 +745,7 @@ TEST(LogTailTest, ATornRecordThatATakeoverHasDiscardedIsNoLaterGap) {
 
 TEST(LogTailTest, AShelfThatHasReturnedIsAwaitedAgain) {
   LoggedPair pair;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     pair.cluster.get_shelf(index).kill();
     pair.world.run_for(1s);
     EXPECT_EQ(read_newest_record(pair.cluster).excluded_log_shelf_mask(), 1U << index);
@@ -758,6 +759,64 @@ TEST(LogTailTest, AShelfThatHasReturnedIsAwaitedAgain) {
   pair.start_shelves(pair.holders[1]);
   pair.start_alone(0);
   pair.expect_wait_for_shelf(pair.holders[1]);
+}
+
+// A group keeps its space until a checkpoint has passed its padding.
+TEST(LogParityTest, WritesContinueAfterTheLargestGroupThatHostsCanCause) {
+  constexpr size_t kWriteSize = 128 * kKiB;
+  SimulatedCluster cluster(LoggedPair::make_options());
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  World& world = cluster.get_world();
+  PoolClient& client = cluster.add_client("host");
+  const VolumeId volume_id = world.run_task(create_volume(client, "volume", 8 * kMiB)).value();
+  const auto set_shelves_stalled = [&](bool is_stalled) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+      cluster.get_shelf(index).get_storage().set_stalled(is_stalled);
+    }
+  };
+  // An iteration receives a limited amount from each connection.
+  std::vector<std::pair<PoolClient*, VolumeId>> writers;
+  while (writers.size() < 16) {
+    const std::string name = fmt::format("writer{}", writers.size());
+    PoolClient& writer = cluster.add_client(name);
+    writers.emplace_back(&writer, world.run_task(create_volume(writer, name, kMiB)).value());
+  }
+  size_t max_write_size = 0;
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    SimulatedShelf& shelf = cluster.get_shelf(index);
+    shelf.get_storage().set_write_observer([&, log_path = shelf.get_disk_path("log")](
+                                               const std::string& path, uint64_t, ByteSpan bytes) {
+      if (path == log_path) max_write_size = std::max(max_write_size, bytes.size());
+    });
+  }
+  for (size_t round = 0; round < 5; ++round) {
+    // This opens the scheduler's window, which bounds a group, for about 100 ms.
+    ASSERT_TRUE(world.run_task(write_volume(client, volume_id, 0, Bytes(8 * kMiB, std::byte{2}))));
+    world.run_for(20ms);
+    set_shelves_stalled(true);
+    std::vector<Task<Status>> writes;
+    // All writes arrive in one iteration, so one group gets all that is admitted.
+    Process& owner = cluster.get_controller(0).get_process();
+    owner.freeze();
+    for (const auto& [writer, own_volume_id] : writers) {
+      for (uint64_t offset = 0; offset < kMiB / 2; offset += kWriteSize) {
+        writes.push_back(
+            write_volume(*writer, own_volume_id, offset, Bytes(kWriteSize, std::byte{1})));
+      }
+    }
+    world.run_for(20ms);
+    owner.resume();
+    world.run_for(40ms);
+    set_shelves_stalled(false);
+    ASSERT_TRUE(world.run_until(
+        [&] { return std::ranges::none_of(writes, &Task<Status>::is_running); }, 15s));
+    for (Task<Status>& write : writes) EXPECT_TRUE(write.take_result());
+    world.run_for(500ms);
+  }
+  EXPECT_EQ(max_write_size, kMaxDiskTransferSize);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    cluster.get_shelf(index).get_storage().set_write_observer(nullptr);
+  }
 }
 
 TEST(MutationTest, ALateShelfLosesWritesWithoutTheLogTailCheck) {

@@ -14,7 +14,7 @@ constexpr uint64_t kTransferWriteSize = 64 * kKiB;
 // A write, its header and its padding.
 constexpr uint64_t kTransferGroupSize = kTransferWriteSize + kBlockSize;
 // A recovery searches this much of each log disk for the end of the log.
-constexpr uint64_t kTailSearchBytes = kShelfCount * (4 * kMiB + 256 * kKiB);
+constexpr uint64_t kTailSearchBytes = kQuorumShelfCount * (4 * kMiB + 256 * kKiB);
 
 // A pair whose checkpoints make no progress, and a host that writes one group at a time.
 class FilledPair {
@@ -27,7 +27,7 @@ class FilledPair {
     volume_id_ = world.run_task(create_volume(client_, "volume", kTransferJournalSize)).value();
     world.run_for(2s);
     set_checkpoints_blocked(true);
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).get_storage().set_write_observer(
           [this, index](const std::string& path, uint64_t /*offset*/, ByteSpan data) {
             if (path == get_log_path(index)) written_bytes[index] += data.size();
@@ -38,19 +38,19 @@ class FilledPair {
   FilledPair& operator=(const FilledPair&) = delete;
   ~FilledPair() {
     get_test_hooks().mutation = kNoMutation;
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).get_storage().set_write_observer(nullptr);
     }
   }
 
   void set_checkpoints_blocked(bool are_blocked) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).set_data_write_limit(are_blocked ? kKiB : 0);
     }
   }
 
   void set_device_rate(uint64_t bytes_per_second) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       get_conditions(index).bytes_per_second = bytes_per_second;
     }
   }
@@ -134,7 +134,7 @@ class FilledPair {
 
   uint64_t get_read_bytes() {
     uint64_t read_bytes = 0;
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       read_bytes += cluster.get_shelf(index).get_storage().get_read_bytes(get_log_path(index));
     }
     return read_bytes - initial_read_bytes_;
@@ -160,7 +160,7 @@ class FilledPair {
   World& world = cluster.get_world();
   SimulatedController& owner = cluster.get_controller(0);
   SimulatedController& partner = cluster.get_controller(1);
-  std::array<uint64_t, kShelfCount> written_bytes{};  // To each log disk.
+  std::array<uint64_t, kQuorumShelfCount> written_bytes{};  // To each log disk.
 
  private:
   static ClusterOptions make_options(bool is_sync_enabled) {
@@ -221,7 +221,7 @@ TEST_P(ShelfChangeTest, NoShelfReceivesADurableGroup) {
 }
 
 TEST_P(ShelfChangeTest, AnyTwoShelvesHaveEveryRecordAfterwards) {
-  for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
+  for (size_t absent_index = 0; absent_index < kQuorumShelfCount; ++absent_index) {
     FilledPair pair;
     pair.write_bytes(kMiB);
     const size_t shelf_index = pair.find_written_shelf();
@@ -261,7 +261,7 @@ Duration measure_shelf_loss_pause(ShelfFault fault, bool is_journal_full) {
   FilledPair pair;
   pair.write_bytes(is_journal_full ? 55 * kMiB : kMiB);
   pair.set_device_rate(200 * kMiB);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     pair.cluster.get_shelf(index).set_data_write_limit(is_journal_full ? 256 * kKiB : 0);
   }
   measure_longest_write(pair, 30);  // The lag timeout adapts to the small writes.
@@ -291,7 +291,8 @@ TEST(MutationTest, AGroupHasOneCopyIfTheSpareSkipsItBeforeItIsDurable) {
     pair.cut_owner_from_shelf(cut_index);
     pair.reset_counters();
     Task<Status> write = pair.start_write();
-    pair.world.run_for(5ms);
+    // If the cut shelf was to forward the group, the other one gets it only after a timeout.
+    ASSERT_TRUE(pair.world.run_until([&] { return pair.get_written_bytes() > 0; }, 1s));
     const size_t leading_index = pair.find_written_shelf();
     EXPECT_TRUE(pair.world.run_task(std::move(write)));
     pair.erase_journals();
@@ -307,7 +308,7 @@ TEST(MutationTest, AMirroredRecordIsLostIfATakeoverDoesNotWriteItToTheLog) {
   for (const Mutation mutation : {kNoMutation, Mutation("log-write-back")}) {
     FilledPair pair(/*is_sync_enabled=*/true, mutation);
     pair.write_bytes(kMiB);
-    for (size_t index = 0; index < kShelfCount; ++index) pair.cut_owner_from_shelf(index);
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) pair.cut_owner_from_shelf(index);
     Task<Status> write = pair.start_write();
     pair.world.run_for(20ms);
     pair.owner.kill();
@@ -332,7 +333,7 @@ TEST(LogTransferTest, AStaleMirrorReadsOnlyWhatItLacks) {
     }
     pair.write_bytes(kTransferWriteSize);
     // The mailbox can lag behind all of the missing records, which then come from each disk.
-    EXPECT_LE(pair.get_read_bytes(), (kShelfCount * 9 * kMiB) + kTailSearchBytes);
+    EXPECT_LE(pair.get_read_bytes(), (kQuorumShelfCount * 9 * kMiB) + kTailSearchBytes);
     EXPECT_LE(pair.get_written_bytes(), kShelfMajority * 3 * kTransferGroupSize);
     pair.expect_all_data();
   }
@@ -374,18 +375,18 @@ TEST(LogTransferTest, TheSearchCrossesADestroyedRangeAtTheStartOfABurst) {
   for (const bool is_other_copy_absent : {true, false}) {
     FilledPair pair;
     const uint64_t start_offset = read_newest_record(pair.cluster).committed().offset();
-    std::array<FileSnapshot, kShelfCount> idle_mailboxes;
+    std::array<FileSnapshot, kQuorumShelfCount> idle_mailboxes;
     const auto get_disk = [&](size_t index, const std::string& role) -> SimulatedFile& {
       SimulatedShelf& shelf = pair.cluster.get_shelf(index);
       return shelf.get_storage().get_file(shelf.get_disk_path(role));
     };
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       idle_mailboxes[index] = get_disk(index, "mailbox").take_snapshot();
     }
     pair.write_bytes(kBurstWriteCount * kTransferWriteSize);
     pair.erase_journals();
     const size_t other_index = pair.find_written_shelf();
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       SimulatedShelf& shelf = pair.cluster.get_shelf(index);
       shelf.power_off();
       shelf.get_storage().restore_file(shelf.get_disk_path("mailbox"), idle_mailboxes[index]);
@@ -458,7 +459,7 @@ TEST(LogTransferTest, ManyTakeoversWithoutACheckpointWriteNothingAgain) {
 void take_over_with_abandoned_branch(FilledPair& pair) {
   pair.write_bytes(kFilledBytes);
   pair.cluster.set_pair_link_cut(true);
-  for (size_t index = 0; index < kShelfCount; ++index) pair.cut_owner_from_shelf(index);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) pair.cut_owner_from_shelf(index);
   Task<Status> write = pair.start_write();
   pair.world.run_for(20ms);
   pair.owner.kill();
@@ -476,7 +477,7 @@ TEST(LogTransferTest, AnAbandonedBranchIsReplacedWithoutReadingTheRecordsBeforeI
   take_over_with_abandoned_branch(pair);
   pair.expect_all_data();
   EXPECT_EQ(get_test_hooks().probe_counts["recovery.replaced_abandoned_branch"], 1);
-  EXPECT_LE(pair.get_read_bytes(), (kShelfCount * 2 * kMiB) + kTailSearchBytes);
+  EXPECT_LE(pair.get_read_bytes(), (kQuorumShelfCount * 2 * kMiB) + kTailSearchBytes);
 }
 
 TEST(MutationTest, AnAbandonedBranchIsAGapWithoutTheSearchForItsStart) {
@@ -512,7 +513,7 @@ TEST(BacklogLimitTest, ASurvivorOnFastShelvesIsNotSlowed) {
   FilledPair pair;
   pair.partner.power_off();
   pair.set_device_rate(200 * kMiB);
-  for (size_t index = 0; index < kShelfCount; ++index)
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
     pair.get_conditions(index).latency = {8ms, 8ms};
   pair.write_bytes(14 * kMiB, kBlockSize);
   EXPECT_GT(get_test_hooks().probe_counts["backlog.read_rate_measured"], 0);

@@ -20,7 +20,7 @@ class MissingCommitTest : public testing::TestWithParam<bool> {
     for (size_t index = 0; index < kControllerCount; ++index) {
       journal_backups.push_back(get_journal_storage(index).take_snapshot());
     }
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       shelf_backups.push_back(cluster.get_shelf(index).get_storage().take_snapshot());
     }
   }
@@ -112,6 +112,28 @@ class RestoredJournalTest : public MissingCommitTest {
 TEST_P(RestoredJournalTest, TheMirrorStopsARestoredOwner) { check_restored_journal(0); }
 TEST_P(RestoredJournalTest, TheFormerOwnerStopsARestoredMirror) { check_restored_journal(1); }
 
+// No shelf takes part in the commit, so only the host knows that the backup is old.
+TEST_P(RestoredJournalTest, OnlyTheWriterNoticesThatBothJournalsLackItsLastWrite) {
+  write_value(2);
+  kill_controllers();
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    SimulatedShelf& shelf = cluster.get_shelf(index);
+    for (const std::string_view role : {"mailbox", "log"}) {
+      SimulatedFile backup(shelf_backups[index].at(shelf.get_disk_path(role)));
+      SimulatedFile& file = shelf.get_storage().get_file(shelf.get_disk_path(role));
+      EXPECT_TRUE(file.read_bytes(0, file.get_size()) == backup.read_bytes(0, backup.get_size()));
+    }
+  }
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    restore_journal(index);
+    cluster.get_controller(index).start();
+  }
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const Result<Bytes> bytes = world.run_task(read_volume(client, volume_id, 0, kBlockSize));
+  ASSERT_FALSE(bytes);
+  EXPECT_EQ(bytes.error().code, ErrorCode::kDataLoss);
+}
+
 class RestoredNodesTest : public MissingCommitTest {
  public:
   void write_after_handovers(size_t lost_handover_count) {
@@ -148,7 +170,7 @@ class RestoredNodesTest : public MissingCommitTest {
     write_after_handovers(lost_handover_count);
     kill_controllers();
     restore_journal(0);
-    for (size_t index = 0; index < kShelfCount; ++index) restore_shelf(index);
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) restore_shelf(index);
     ASSERT_TRUE(cluster.start_without_partner(0));
     for (size_t index = 0; index < restart_count; ++index) {
       const std::string name = fmt::format("later{}", index);
@@ -204,7 +226,7 @@ TEST_P(RestoredNodesTest, APowerLossHasErasedThePartnersReceipt) {
   storage.restore_snapshot(files);
   storage.get_file(path).overwrite_bytes(0, old_header);
   restore_journal(0);
-  for (size_t index = 0; index < kShelfCount; ++index) restore_shelf(index);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) restore_shelf(index);
   ASSERT_TRUE(cluster.start_without_partner(0));
   restart_owner(0);
   cluster.get_controller(1).power_on();

@@ -30,7 +30,7 @@ void restart_with_empty_directories(SimulatedCluster& cluster) {
     node.get_machine().get_storage().remove_all_files();
     node.power_on();
   };
-  for (size_t index = 0; index < kShelfCount; ++index) restart_node(cluster.get_shelf(index));
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) restart_node(cluster.get_shelf(index));
   for (size_t index = 0; index < kControllerCount; ++index) {
     restart_node(cluster.get_controller(index));
   }

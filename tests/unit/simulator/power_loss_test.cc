@@ -14,7 +14,7 @@ Profile make_synced_profile(uint64_t seed) {
 // The shelves return at once, and the controllers stay off with empty journals.
 void cut_all_power(Scenario& scenario) {
   for (size_t index = 0; index < kControllerCount; ++index) scenario.erase_journal(index);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     scenario.cluster.get_shelf(index).power_off();
     scenario.cluster.get_shelf(index).power_on();
   }
@@ -125,7 +125,7 @@ INSTANTIATE_TEST_SUITE_P(Steps, PowerLossAtProbeTest,
 
 // Each epoch writes to other log disks, so no single disk has the whole chain.
 TEST(PowerLossTest, HandoversWithoutCheckpointKeepTheMirrorAndTheLog) {
-  for (size_t lost_shelf_index = 0; lost_shelf_index < kShelfCount; ++lost_shelf_index) {
+  for (size_t lost_shelf_index = 0; lost_shelf_index < kQuorumShelfCount; ++lost_shelf_index) {
     Profile profile = make_synced_profile(lost_shelf_index);
     Scenario scenario(profile, kNoMutation);
     scenario.set_checkpoints_blocked(true);

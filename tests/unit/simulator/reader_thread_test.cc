@@ -14,6 +14,7 @@ using std::chrono_literals::operator""s;
 
 constexpr size_t kWorkerIndex = 0;
 constexpr size_t kFirstReaderIndex = 1;
+constexpr size_t kAcceptorCount = 1;  // It precedes the encoders.
 constexpr uint64_t kVolumeSize = 512 * kKiB;
 
 // Has one encrypted volume, whose data is only in the store.
@@ -100,7 +101,7 @@ TEST_F(ReaderThreadTest, SectorsOfTheJournalAndTheStoreAreDecryptedTogether) {
 
 TEST_F(ReaderThreadTest, ReaderReconstructsTheBlocksOfASilentShelf) {
   owner.stall_worker(kWorkerIndex, std::chrono::hours(1));
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     cluster.get_shelf(shelf_index).get_process().freeze();
     EXPECT_TRUE(is_data_correct());
     cluster.get_shelf(shelf_index).get_process().resume();
@@ -127,6 +128,26 @@ TEST_F(ReaderThreadTest, WorkerRepairsTheDamageThatAReaderMeets) {
   EXPECT_EQ(get_probe_count("store.read_repeated_on_worker"), 0);
 }
 
+TEST_F(ReaderThreadTest, SequentialReadsAreFetchedAheadAndSeeLaterWrites) {
+  constexpr uint64_t kReadSize = 2 * kBlockSize;
+  const auto expect_read = [&](uint64_t offset) {
+    ASSERT_TRUE(world.run_task(read_volume(client, volume_id, offset, kReadSize)) ==
+                copy_bytes(ByteSpan(data).subspan(offset, kReadSize)));
+  };
+  for (uint64_t offset = kVolumeSize; offset > 0; offset -= kReadSize)
+    expect_read(offset - kReadSize);
+  EXPECT_EQ(get_probe_count("store.read_ahead"), 0);
+
+  for (uint64_t offset = 0; offset < kVolumeSize / 4; offset += kReadSize) expect_read(offset);
+  EXPECT_GT(get_probe_count("store.read_ahead"), 0);
+  // The next blocks have been fetched. One is replaced in the store, and one in the journal.
+  overwrite_range(kVolumeSize / 4, kBlockSize);
+  world.run_for(1s);
+  overwrite_range((kVolumeSize / 4) + kReadSize, kBlockSize);
+  for (uint64_t offset = kVolumeSize / 4; offset < kVolumeSize; offset += kReadSize)
+    expect_read(offset);
+}
+
 TEST_F(ReaderThreadTest, ReadPinsItsCheckpoint) {
   EXPECT_TRUE(is_stalled_read_correct());
   EXPECT_GT(get_probe_count("store.release_waited_for_read"), 0);
@@ -140,7 +161,7 @@ TEST_F(ReaderThreadTest, ReadFailsWithoutPins) {
 TEST_F(ReaderThreadTest, StalledEncodersDelayOnlyTheCheckpoint) {
   const ThreadPlan plan = plan_threads(cluster.get_pool(), make_options().core_count);
   for (size_t index = 0; index < plan.encoder_count; ++index) {
-    owner.stall_worker(kFirstReaderIndex + plan.reader_count + index, 1s);
+    owner.stall_worker(kFirstReaderIndex + plan.reader_count + kAcceptorCount + index, 1s);
   }
   overwrite_volume();
   world.run_for(500ms);

@@ -14,6 +14,8 @@ void block_path(Scenario& scenario, SimulatedController& controller, size_t shel
 
 // Until a replaced disk of shelf 0 is rebuilt, the other two shelves are both needed.
 void hide_data_from_partner(Scenario& scenario) {
+  // The write limit below admits the rebuild's first write, which must not restore all data.
+  scenario.run_burst(3s);
   scenario.simulation.get_workload().stop_hosts();
   scenario.world.run_for(3s);
   ASSERT_TRUE(scenario.damage.try_damage_data_disk(0, 0));
@@ -23,6 +25,7 @@ void hide_data_from_partner(Scenario& scenario) {
   shelf.start();
   shelf.set_data_write_limit(kKiB);
   scenario.world.run_for(3s);
+  ASSERT_EQ(scenario.owner.get_status().redundancy().required_shelf_mask(), 0b110);
   block_path(scenario, scenario.partner, 1);
 }
 
@@ -113,7 +116,7 @@ TEST(MutationTest, AFailedTakeoverKeepsThePoolOfflineWithoutTheOwnershipRestore)
   for (const Mutation mutation : {kNoMutation, Mutation("ownership-restore")}) {
     Scenario scenario(0, mutation);
     scenario.owner.kill();
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       restart_with_failed_data_disks(scenario.cluster.get_shelf(index));
     }
     EXPECT_TRUE(scenario.cluster.poll_until(

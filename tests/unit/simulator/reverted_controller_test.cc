@@ -84,7 +84,7 @@ void reserve_next_epoch(Timeline& timeline) {
   ShelfClients shelves = connect_to_shelves(process, timeline.cluster.get_pool(), std::nullopt);
   timeline.world.run_for(5ms);
   const proto::MailboxRecord record = timeline.cluster.get_controller(0).get_status().record();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     shelves[index]->set_identity(make_shelf_identity(record, index));
   }
   proto::Reservation request;
@@ -93,7 +93,7 @@ void reserve_next_epoch(Timeline& timeline) {
       shelves, request, {.on_shelf_change = [](size_t) {}, .on_conflict = [](const Error&) {}});
   reservation.reserve_shelves();
   timeline.world.run_for(5ms);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     EXPECT_TRUE(reservation.get_shelf_state(index));
   }
 }
@@ -105,7 +105,7 @@ void set_log_readable(SimulatedShelf& shelf, bool is_readable) {
 }
 
 void lower_feature_level(SimulatedCluster& cluster) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     SimulatedShelf& shelf = cluster.get_shelf(index);
     shelf.kill();
     proto::MailboxRecord record = read_stored_record(shelf);
@@ -139,7 +139,7 @@ void expect_wait_for_log_disks(Timeline& timeline, const Revert& revert) {
 void restore_shelves(Timeline& lost, Timeline& restored, const Revert& revert,
                      size_t late_shelf_index) {
   SimulatedCluster& cluster = restored.cluster;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     SimulatedShelf& shelf = cluster.get_shelf(index);
     shelf.kill();
     shelf.get_storage().restore_snapshot(
@@ -186,8 +186,8 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
   }
   if (revert.other == OtherController::kRunning) restored.other.start();
   const size_t late_shelf_index = revert.unreadable_shelf_index
-                                      ? (*revert.unreadable_shelf_index + 1) % kShelfCount
-                                      : kShelfCount;
+                                      ? (*revert.unreadable_shelf_index + 1) % kQuorumShelfCount
+                                      : kQuorumShelfCount;
   restore_shelves(lost, restored, revert, late_shelf_index);
   if (revert.is_epoch_over) reserve_next_epoch(restored);
   // The other controller has been running all the time, so its watchdog reports no exit.
@@ -212,7 +212,7 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
           write_volume(restored.client, restored.volume_id, index * kBlockSize, make_block(3)));
     }
     restored.world.run_for(50ms);
-    for (size_t index = 0; index < kShelfCount; ++index) cluster.get_shelf(index).start();
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) cluster.get_shelf(index).start();
   }
   Task<Result<Bytes>> read = read_volume(cluster.add_client("reader"), restored.volume_id, 0, 512);
   if (revert.has_two_unreadable_logs) {
@@ -318,7 +318,7 @@ TEST(RevertedControllerTest, AnUnreadableLogDiskDoesNotRuleOutARevert) {
   const Revert owner{.other = OtherController::kDownBeforeSnapshot};
   const Revert partner{.controller_index = 1, .other = OtherController::kDownAtRevert};
   for (Revert revert : {owner, partner}) {
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
       revert.unreadable_shelf_index = shelf_index;
       EXPECT_EQ(read_after_revert(revert), 2)
           << "controller " << revert.controller_index << ", shelf " << shelf_index;
@@ -332,7 +332,7 @@ TEST(RevertedControllerTest, ThePoolWaitsWhileTwoLogDisksAreUnreadable) {
   const Revert restarted_owner{.other = OtherController::kDownBeforeSnapshot, .restarts = true};
   for (Revert revert : {owner, partner, restarted_owner}) {
     revert.has_two_unreadable_logs = true;
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
       SCOPED_TRACE(fmt::format("controller {}, restart {}, shelf {}", revert.controller_index,
                                revert.restarts, shelf_index));
       revert.unreadable_shelf_index = shelf_index;
@@ -351,7 +351,7 @@ TEST(RevertedControllerTest, AReplacedLogDiskDoesNotRuleOutARevert) {
     revert.are_logs_replaced = true;
     for (const bool are_two_replaced : {false, true}) {
       revert.has_two_unreadable_logs = are_two_replaced;
-      for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+      for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
         SCOPED_TRACE(fmt::format("controller {}, restart {}, two disks {}, shelf {}",
                                  revert.controller_index, revert.restarts, are_two_replaced,
                                  shelf_index));
@@ -367,7 +367,7 @@ TEST(RevertedControllerTest, AReplacedLogDiskDoesNotRuleOutARevert) {
 // Each shelf is once the one with the replaced log disk, and is often among the first two to
 // answer.
 TEST(RevertedControllerTest, TheLastShelfToAnswerCanRuleOutARevert) {
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     uint64_t& check_count = get_test_hooks().probe_counts["revert.replica_checked"] = 0;
     EXPECT_EQ(read_after_revert({.controller_index = 1,
                                  .other = OtherController::kDownAtRevert,
@@ -383,7 +383,7 @@ TEST(RevertedControllerTest, TheLastShelfToAnswerCanRuleOutARevert) {
 
 TEST(RevertedControllerTest, AFailedTakeoverDoesNotHideARevert) {
   for (const bool has_previous_feature_level : {false, true}) {
-    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
       EXPECT_EQ(read_after_revert({.other = OtherController::kDownBeforeSnapshot,
                                    .unreadable_shelf_index = shelf_index,
                                    .has_two_unreadable_logs = true,
@@ -415,7 +415,7 @@ TEST(RevertedControllerTest, AReplacedLogDiskNeedsNoShelfThatWasDownBefore) {
 }
 
 void replace_two_log_disks(SimulatedCluster& cluster) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     SimulatedShelf& shelf = cluster.get_shelf(index);
     shelf.kill();
     if (index != 1) shelf.get_storage().remove_file(shelf.get_disk_path("log"));  // 1 is the spare.

@@ -43,19 +43,19 @@ struct Scenario {
   }
 
   void set_checkpoints_blocked(bool are_blocked) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).set_data_write_limit(are_blocked ? kKiB : 0);
     }
   }
 
   void set_shelf_conditions(const DiskConditions& conditions) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster.get_shelf(index).get_storage().get_conditions() = conditions;
     }
   }
 
   void erase_journal(size_t controller_index) {
-    ASSERT_TRUE(damage.try_damage_journal(controller_index));
+    ASSERT_TRUE(damage.try_destroy_journal_device(controller_index));
     cluster.get_controller(controller_index).power_off();
     cluster.get_controller(controller_index).get_machine().get_storage().remove_all_files();
   }

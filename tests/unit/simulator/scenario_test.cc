@@ -10,7 +10,7 @@ namespace {
 
 TEST(MutationTest, DelayedWritesLandWithoutTheShelfEpochCheck) {
   expect_violation_only_with("shelf-epoch-check", "^fencing", [](Scenario& scenario) {
-    for (size_t index = 0; index < kShelfCount; ++index)
+    for (size_t index = 0; index < kQuorumShelfCount; ++index)
       scenario.cut_path_to_shelf(scenario.owner, index);
     scenario.run_burst(300ms);
     scenario.owner.get_process().freeze();
@@ -102,7 +102,7 @@ TEST(MutationTest, AFormerOwnerAnswersReadsWithoutTheOwnershipCheck) {
     scenario.network.set_two_way_cut(reader.get_process().get_machine(),
                                      scenario.partner.get_machine(), true);
     scenario.cluster.set_pair_link_cut(true);
-    for (size_t index = 0; index < kShelfCount; ++index)
+    for (size_t index = 0; index < kQuorumShelfCount; ++index)
       scenario.cut_path_to_shelf(scenario.owner, index);
     scenario.run_until_probe("takeover.serving");
     scenario.run_burst(500ms);
@@ -271,7 +271,7 @@ uint64_t count_takeovers_during_a_false_alert(Mutation mutation) {
   profile.cluster.config.settings.takeover.on_stale_mirror = StaleMirrorPolicy::kRecover;
   Simulation simulation(std::move(profile), mutation);
   SimulatedCluster& cluster = simulation.get_context().cluster;
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     LinkConditions& conditions = cluster.get_world().get_network().get_conditions(
         cluster.get_shelf(index).get_machine(), cluster.get_controller(1).get_machine());
     conditions.delay = {20ms, 20ms};
@@ -320,12 +320,12 @@ void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int r
   scenario.cluster.continue_without_stopped_partners();
   scenario.cluster.set_pair_link_cut(true);
   scenario.run_burst(link_outage);
-  for (size_t index = 0; index < kShelfCount; ++index)
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
     scenario.cut_path_to_shelf(scenario.owner, index);
   scenario.run_burst(50ms);
   scenario.owner.kill();
   scenario.partner.kill();
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     scenario.network.reset_connections(scenario.owner.get_machine(),
                                        scenario.cluster.get_shelf(index).get_machine());
   }

@@ -5,7 +5,7 @@ namespace pairstore::simulation {
 namespace {
 
 void set_shelf_path_delay(Scenario& scenario, SimulatedController& controller, Duration delay) {
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const Machine& shelf = scenario.cluster.get_shelf(index).get_machine();
     scenario.network.get_conditions(controller.get_machine(), shelf).delay = {delay, delay};
     scenario.network.get_conditions(shelf, controller.get_machine()).delay = {delay, delay};

@@ -34,6 +34,14 @@ TEST(TrafficShapeTest, SkewedHostsKeepPoolsBalanced) {
   EXPECT_DOUBLE_EQ(compute_host_shares(pool_of_host, false).front(), 1.0 / 600);
 }
 
+TEST(TrafficShapeTest, VolumeWeightsKeepTheTotalRate) {
+  std::vector<double> shares{0.4, 0.4, 0.1, 0.1};
+  apply_volume_weights(std::array{3.0, 2.0}, shares);
+  EXPECT_DOUBLE_EQ(shares[0], 0.48);
+  EXPECT_DOUBLE_EQ(shares[0] + shares[2], 0.6);
+  EXPECT_DOUBLE_EQ(shares[1] + shares[3], 0.4);
+}
+
 TEST(TrafficShapeTest, OnePercentOfBlocksGetAThirdOfSkewedRequests) {
   std::vector<int> counts(1000);
   FastRandom random(1);

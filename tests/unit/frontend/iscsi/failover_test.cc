@@ -256,7 +256,7 @@ TEST_F(IscsiFailoverTest, HostsReadWhileTheirSessionsWaitForAFullJournal) {
     logins.push_back(make_login_options(cluster_.get_pool(), host));
   }
   const auto set_write_limit = [this](uint64_t bytes_per_second) {
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) {
       cluster_.get_shelf(index).set_data_write_limit(bytes_per_second);
     }
   };

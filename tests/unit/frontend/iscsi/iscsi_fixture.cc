@@ -7,6 +7,11 @@ simulation::ClusterOptions make_cluster_options(uint64_t memory_budget_bytes) {
   simulation::ClusterOptions options{.master_key = std::string(64, 'k'),
                                      .memory_budget_bytes = memory_budget_bytes};
   options.config.settings.giveback.automatic = false;
+  // CTest runs each test again with this variable.
+  if (const char* mode = std::getenv("PAIRSTORE_THREAD_MODE");
+      mode != nullptr && std::string_view(mode) == "always") {
+    options.config.settings.threads.mode = ThreadMode::kAlways;
+  }
   simulation::add_iscsi_addresses(options.config);
   return options;
 }

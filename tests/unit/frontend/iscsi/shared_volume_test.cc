@@ -217,23 +217,19 @@ TEST_F(IscsiSharedVolumeTest, RetryOfAnAppliedCompareAndWriteIsNoMiscompare) {
   EXPECT_EQ(execute(path, request).sense_code, SenseCode::kMiscompare);
 }
 
-TEST_F(IscsiSharedVolumeTest, OnlyAnUnacknowledgedWriteIsRefusedAfterAnotherHostsWrite) {
+TEST_F(IscsiSharedVolumeTest, AnUnacknowledgedWriteIsAppliedAgainAfterAnotherHostsWrite) {
   const Path other = log_in_new_host("beta");
   const Path original = log_in();
-  ASSERT_EQ(write_block(original, 'a'), StatusCode::kGood);
-  ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
   original->answers_target = false;  // The next status is never acknowledged.
   ASSERT_EQ(write_block(original, 'a'), StatusCode::kGood);
   ASSERT_EQ(read_block_natively(), 'a');
   ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
 
-  const Path path = log_in();
-  EXPECT_EQ(execute(path, make_write(0, fill_bytes('a'))).sense_code, SenseCode::kInternalFailure);
-  EXPECT_EQ(read_block_natively(), 'b');
-  EXPECT_EQ(write_block(path, 'a'), StatusCode::kGood);
+  EXPECT_EQ(write_block(log_in(), 'a'), StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'a');
 }
 
-TEST_F(IscsiSharedVolumeTest, AnEqualWriteOnAnotherSessionWaitsForTheAcknowledgement) {
+TEST_F(IscsiSharedVolumeTest, EqualWritesOnAlternatingSessionsAreApplied) {
   const Path other = log_in_new_host("beta");
   const std::array paths{log_in(), log_in()};
   const TimePoint start_time = process_.get_time();
@@ -265,69 +261,55 @@ class IscsiUnacknowledgedWriteTest : public IscsiSharedVolumeTest {
     EXPECT_EQ(write_block(other, 'b'), StatusCode::kGood);
     return other;
   }
+  // The write neither fails nor waits, and no earlier attempt follows it.
+  void expect_applied_retry(const Path& other) {
+    const Path path = log_in(1);
+    const TimePoint start_time = process_.get_time();
+    EXPECT_EQ(write_block(path, 'a'), StatusCode::kGood);
+    EXPECT_LT(process_.get_time() - start_time, milliseconds(100));
+    EXPECT_EQ(read_block_natively(), 'a');
+    ASSERT_EQ(write_block(other, 'c'), StatusCode::kGood);
+    world_.run_for(seconds(10));
+    EXPECT_EQ(read_block_natively(), 'c');
+  }
 
   LoginOptions other_login_;
   Path original_;
 };
 
-TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteIsAppliedIfNobodyHasReadTheFirst) {
-  crash_owner_and_overwrite();
-  EXPECT_EQ(write_block(log_in(1), 'a'), StatusCode::kGood);
-  EXPECT_EQ(read_block_natively(), 'a');
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryIsAppliedIfNobodyHasReadTheOriginal) {
+  expect_applied_retry(crash_owner_and_overwrite());
 }
 
-TEST_F(IscsiUnacknowledgedWriteTest, TheNewOwnerKnowsOfAReadBeforeTheCrash) {
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryIsAppliedAfterAReadOfTheOriginal) {
   ASSERT_EQ(read_block_natively(), 'a');
-  crash_owner_and_overwrite();
-  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
-            SenseCode::kInternalFailure);
-  EXPECT_EQ(read_block_natively(), 'b');
+  expect_applied_retry(crash_owner_and_overwrite());
 }
 
-TEST_F(IscsiUnacknowledgedWriteTest, ASnapshotCountsAsARead) {
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryIsAppliedAfterASnapshotOfTheOriginal) {
   administer([](proto::Command& command) {
     command.mutable_create_snapshot()->set_name("daily");
     command.mutable_create_snapshot()->add_volume_names("data");
   });
-  crash_owner_and_overwrite();
-  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
-            SenseCode::kInternalFailure);
+  expect_applied_retry(crash_owner_and_overwrite());
 }
 
-TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteSucceedsIfItIsOverwrittenWhileItWaits) {
-  ASSERT_EQ(read_block_natively(), 'a');
-  const Path other = crash_owner_and_overwrite();
-  const Path path = log_in(1);
-  const uint32_t tag = submit_write(path, 'a');
-  world_.run_for(seconds(1));
-  EXPECT_EQ(read_block_natively(), 'b');
-  ASSERT_EQ(write_block(other, 'c'), StatusCode::kGood);
-  EXPECT_EQ(wait_for_result(path, tag).status, StatusCode::kGood);
-  EXPECT_EQ(read_block_natively(), 'c');
-}
-
-TEST_F(IscsiUnacknowledgedWriteTest, ARetryOfARetryIsNotAppliedAgain) {
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryOfARetryIsApplied) {
   ASSERT_EQ(read_block_natively(), 'a');
   const Path second_path = log_in();
   original_.reset();
   world_.run_for(seconds(1));
   second_path->answers_target = false;
   ASSERT_EQ(write_block(second_path, 'a'), StatusCode::kGood);
-  crash_owner_and_overwrite();
-  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
-            SenseCode::kInternalFailure);
+  expect_applied_retry(crash_owner_and_overwrite());
 }
 
-TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteAfterAHandoverWaitsForTheFormerOwnersProof) {
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryIsAppliedAfterAHandover) {
   ASSERT_EQ(read_block_natively(), 'a');
   hand_over(0);
-  ASSERT_EQ(write_block(log_in(1, other_login_), 'b'), StatusCode::kGood);
-  const Path path = log_in(1);
-  const uint32_t tag = submit_write(path, 'a');
-  world_.run_for(seconds(1));
-  test_unit(original_);
-  EXPECT_EQ(wait_for_result(path, tag).status, StatusCode::kGood);
-  EXPECT_EQ(read_block_natively(), 'a');
+  const Path other = log_in(1, other_login_);
+  ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
+  expect_applied_retry(other);
 }
 
 TEST_F(IscsiSharedVolumeTest, AFormerOwnerForwardsTheAcknowledgementOfAStatus) {

@@ -224,5 +224,21 @@ TEST_F(IscsiMemoryTest, SessionsThatDoNotReadStayWithinTheBudgetAndReturnIt) {
   EXPECT_TRUE(cluster_.poll_until([&] { return get_used_bytes() == 0; }));
 }
 
+// The leases of such reads are on the loop, and their replies wait on the transport's thread.
+TEST_F(IscsiTransportTest, UnreadRepliesOfLargeReadsHoldUpTheirSuccessors) {
+  const Path path = log_in();
+  path->set_reading_paused(true);
+  std::vector<uint32_t> tags(20);
+  for (uint32_t& tag : tags) tag = path->submit_command(make_read(0, scsi::kMaxCommandDataSize));
+  world_.run_for(seconds(2));
+  const uint64_t used_bytes = cluster_.get_controller(0).get_status().memory().used_bytes();
+  EXPECT_GT(used_bytes, 8 * kMiB);
+  EXPECT_LT(used_bytes, 32 * kMiB);
+  path->set_reading_paused(false);
+  for (const uint32_t tag : tags) {
+    EXPECT_EQ(wait_for_result(path, tag).data.size(), scsi::kMaxCommandDataSize);
+  }
+}
+
 }  // namespace
 }  // namespace pairstore::iscsi

@@ -7,6 +7,12 @@ simulation::ClusterOptions make_cluster_options(bool is_giveback_automatic,
                                                 uint64_t memory_budget_bytes) {
   simulation::ClusterOptions options{.memory_budget_bytes = memory_budget_bytes};
   options.config.settings.giveback.automatic = is_giveback_automatic;
+  // CTest runs each test again with this variable.
+  if (const char* mode = std::getenv("PAIRSTORE_THREAD_MODE");
+      mode != nullptr && std::string_view(mode) == "always") {
+    options.config.settings.threads.mode = ThreadMode::kAlways;
+    options.master_key = "master key of the simulated cluster";
+  }
   for (ControllerConfig& controller : options.config.pairs[0].controllers) {
     controller.nvme_address = {.host = controller.name, .port = 4420};
   }

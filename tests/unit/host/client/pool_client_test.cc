@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "host/client/request_dispatcher.h"
 #include "unit/host/client/scripted_controller.h"
 #include "unit/host/client/simulated_loop_test.h"
@@ -110,6 +112,104 @@ TEST_F(PoolClientTest, ResendsUnansweredRequestsInOrderToANewOwner) {
   }
   EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk));
   EXPECT_EQ(client_->get_statistics().resend_count, 2);
+}
+
+class ReadConnectionsTest : public PoolClientTest {
+ protected:
+  static constexpr uint64_t kRangeSize = 16 * kMiB;
+
+  ReadConnectionsTest() { open_session(); }
+
+  // Reads 2 GB/s for duration, which the controller answers.
+  void run_reads(Duration duration) {
+    ScriptedController& controller = *controllers_[0];
+    auto queue_request = std::exchange(controller.on_request, [this](const Request& request) {
+      request.send_reply(kOk, buffer_);
+    });
+    for (uint64_t index = 0; index < static_cast<uint64_t>(duration / 125us); ++index) {
+      start_large_read(index % 8 * kRangeSize);
+      run_for(125us);
+    }
+    EXPECT_THAT(get_results(), testing::AllOf(SizeIs(duration / 125us), testing::Each(kOk)));
+    results_.clear();
+    controller.on_request = std::move(queue_request);
+  }
+  void start_large_read(uint64_t offset) {
+    client_->read(1, offset, std::as_writable_bytes(std::span(buffer_)), make_result_recorder());
+  }
+  // Returns one unanswered read of each connection.
+  std::vector<Request> start_read_on_each_connection() {
+    std::vector<Request> reads;
+    std::set<const Connection*> connections;
+    for (uint64_t index = 0; index <= ReadConnections::kMaxCount; ++index) {
+      start_large_read(index * kRangeSize);
+      connections.insert(reads.emplace_back(take_request()).connection.lock().get());
+    }
+    EXPECT_THAT(connections, SizeIs(reads.size()));
+    return reads;
+  }
+  [[nodiscard]] const Connection* get_first_connection() const {
+    return controllers_[0]->hosts.front().connection.get();
+  }
+
+  std::string buffer_ = std::string(kMaxTransferSize, 'r');
+};
+
+TEST_F(ReadConnectionsTest, OnlyReadsUseThemAndOnlyWhileTheRateIsHigh) {
+  run_reads(20ms);
+  EXPECT_THAT(controllers_[0]->hosts, SizeIs(1));
+  run_for(1s);
+  run_reads(120ms);
+  for (const Request& read : start_read_on_each_connection()) read.send_reply(kOk, buffer_);
+  for (uint64_t index = 0; index <= ReadConnections::kMaxCount; ++index) {
+    start_write(index * kRangeSize);
+    EXPECT_EQ(take_request().connection.lock().get(), get_first_connection());
+  }
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk, kOk));
+  run_for(3s);
+  EXPECT_THAT(controllers_[0]->hosts, SizeIs(1));
+  EXPECT_EQ(client_->get_statistics().resend_count, 0);
+}
+
+TEST_F(ReadConnectionsTest, TheyStayOpenForAnUnansweredRead) {
+  run_reads(120ms);
+  const std::vector<Request> reads = start_read_on_each_connection();
+  run_for(10s);
+  for (const Request& read : reads) read.send_reply(kOk, buffer_);
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk, kOk));
+  EXPECT_EQ(client_->get_statistics().resend_count, 0);
+}
+
+TEST_F(ReadConnectionsTest, AClosedOrSilentOneMovesTheirReadsToTheFirstConnection) {
+  for (const bool is_silent : {false, true}) {
+    run_for(11s);
+    run_reads(120ms);
+    for (const Request& read : start_read_on_each_connection()) {
+      if (read.connection.lock().get() == get_first_connection()) read.send_reply(kOk, buffer_);
+    }
+    if (is_silent) controllers_[0]->hosts.back().connection->set_reading_paused(true);
+    run_for(is_silent ? 3s : 0s);
+    controllers_[0]->hosts.pop_back();
+    ASSERT_THAT(get_requests(), SizeIs(ReadConnections::kMaxCount));
+    while (!get_requests().empty()) {
+      const Request read = take_request();
+      EXPECT_EQ(read.connection.lock().get(), get_first_connection());
+      read.send_reply(kOk, buffer_);
+    }
+    EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk, kOk));
+    results_.clear();
+    run_reads(120ms);
+    EXPECT_THAT(controllers_[0]->hosts, SizeIs(1));
+  }
+}
+
+TEST_F(ReadConnectionsTest, ANewOwnerGetsTheirReads) {
+  run_reads(120ms);
+  start_read_on_each_connection();
+  announce_owner(1, 2);
+  EXPECT_THAT(controllers_[0]->hosts, SizeIs(1));
+  while (!get_requests(1).empty()) take_request(1).send_reply(kOk, buffer_);
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk, kOk));
 }
 
 TEST_F(PoolClientTest, ResendsAfterAReconnectANewEpochAndARetryableReply) {
@@ -408,7 +508,7 @@ TEST_F(PoolClientTest, CloseCancelsRequestsThatOutlastItsTimeout) {
 TEST_F(PoolClientTest, WritesThatTheResumptionHandlerCancelsAreNotReissued) {
   open_session();
   const int departed_requester = 0;
-  client_->set_resumption_handler([&] { client_->cancel_writes({&departed_requester}); });
+  client_->add_resumption_handler([&] { client_->cancel_writes({&departed_requester}); });
   client_->write_for_requester(&departed_requester, 1, 0, kSectorSize, view_as_bytes(sector_),
                                make_result_recorder());
   start_write(kSectorSize);

@@ -28,7 +28,9 @@ class ScriptedPoolClient final : public PoolClient {
     requests.push_back(std::move(on_complete));
   }
   void cancel_writes(const RequesterIdSet&) override { ++cancellation_count; }
-  void set_resumption_handler(Callback<> handler) override { on_resumption = std::move(handler); }
+  void add_resumption_handler(Callback<> handler) override {
+    resumption_handlers.push_back(std::move(handler));
+  }
   void map_allocation(VolumeId, uint64_t, uint64_t,
                       Callback<Result<proto::AllocationMap>>) override {
     ++map_count;
@@ -37,6 +39,7 @@ class ScriptedPoolClient final : public PoolClient {
     proto::QueryResult result;
     result.add_volumes()->set_id(kVolumeId);
     result.mutable_volumes(0)->set_size_bytes(volume_size);
+    result.mutable_volumes(0)->set_writer_change_count(writer_change_count);
     co_return result;
   }
   Task<Status> open_session() override {
@@ -53,9 +56,10 @@ class ScriptedPoolClient final : public PoolClient {
   std::deque<Callback<Status>> requests;
   std::string last_written_data;
   uint64_t volume_size = kGiB;
+  uint64_t writer_change_count = 0;
   size_t map_count = 0;
   size_t cancellation_count = 0;
-  Callback<> on_resumption;
+  std::vector<Callback<>> resumption_handlers;  // By export index.
   bool has_session = false;
 };
 

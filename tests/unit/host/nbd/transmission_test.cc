@@ -1,3 +1,4 @@
+#include "host/nbd/export_claim.h"
 #include "unit/host/nbd/nbd_fixture.h"
 
 namespace pairstore::nbd {
@@ -142,12 +143,36 @@ TEST_F(TransmissionTest, ResumptionCancelsWritesOnlyAfterADisconnectRequest) {
   RawClient& client = open_export();
   client.send_request(kWrite, 512);
   ASSERT_EQ(count_pool_requests(), 1);
-  pool_.on_resumption();
+  pool_.resumption_handlers.front()();
   client.send_request(kDisconnect);
   deliver_messages();
   EXPECT_EQ(pool_.cancellation_count, 0);
-  pool_.on_resumption();
+  pool_.resumption_handlers.front()();
   EXPECT_EQ(pool_.cancellation_count, 1);
+}
+
+TEST_F(TransmissionTest, AConnectionIsUnfinishedUntilItsDisconnectRequest) {
+  RawClient& client = open_export();
+  open_export();
+  EXPECT_EQ(server_->list_unfinished_connections().front().named_count, 2);
+  client.send_request(kDisconnect);
+  clients_.pop_back();
+  deliver_messages();
+  EXPECT_EQ(server_->list_unfinished_connections().front().named_count, 1);
+  EXPECT_EQ(server_->list_unfinished_connections().back().named_count, 0);
+}
+
+TEST_F(TransmissionTest, AClaimFailsIfTheGenerationHasChangedBeforeTheFirstAttach) {
+  const NbdExport volume{
+      .name = "first", .volume_id = kVolumeId, .client = &pool_, .claim_generation = 3};
+  ExportClaim claim(volume);
+  pool_.writer_change_count = 4;
+  EXPECT_FALSE(claim.start_gateway().take_result());
+  EXPECT_FALSE(claim.attach_volume().take_result());
+  pool_.writer_change_count = 3;
+  EXPECT_TRUE(claim.attach_volume().take_result());
+  pool_.writer_change_count = 4;  // The pool fences the session that has attached.
+  EXPECT_TRUE(claim.attach_volume().take_result());
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST_F(PoolViewTest, StaleRecordIsAnObstacleBeforeThePartnerHasReadIt) {
 TEST_F(PoolViewTest, UnhealthyDiskOrDegradedDataIsARedundancyProblem) {
   for (Result<proto::PoolStatus>& reply : view_.replies) {
     reply->set_is_partner_watchdog_up(true);
-    reply->mutable_shelves()->Resize(kShelfCount, proto::PoolStatus::SHELF_STATE_UP);
+    reply->mutable_shelves()->Resize(kQuorumShelfCount, proto::PoolStatus::SHELF_STATE_UP);
   }
   proto::DataDiskStatus& disk = *view_.replies[0]->mutable_redundancy()->add_disks();
   EXPECT_EQ(view_.get_redundancy_problem(), "");

@@ -63,6 +63,8 @@ class AccessPagesTest : public testing::Test {
     catalog_.list_pages();
     proto::PoolMetadata metadata;
     EXPECT_TRUE(metadata.ParseFromString(std::string(view_as_text(concatenate_bytes(*pages_)))));
+    EXPECT_TRUE(metadata.MergeFromString(
+        std::string(view_as_text(concatenate_bytes(*access_.list_host_pages())))));
     access_.save_attributes(*metadata.mutable_access());
     AccessControl loaded(catalog_, sessions_);
     EXPECT_TRUE(loaded.load(metadata));
@@ -101,6 +103,28 @@ TEST_F(AccessPagesTest, ChangeOfOneVolumeEncodesOnePage) {
   for (size_t index = 0; index < changes.size(); ++index) {
     changes[index]();
     EXPECT_EQ(encode_changed_pages(), 1) << "change " << index;
+  }
+}
+
+TEST_F(AccessPagesTest, ChangeOfOneHostEncodesOneHostPage) {
+  const auto put_host = [this](const proto::HostRecord& host) {
+    apply_command(1, [&](auto& command) { *command.mutable_put_host() = host; });
+  };
+  for (CredentialId credential_id = 4; credential_id <= 640; ++credential_id) {
+    put_host(make_host(credential_id));
+  }
+  const SharedPageList previous = access_.list_host_pages();
+  map_volume(100, 4);
+  EXPECT_EQ(access_.list_host_pages(), previous);
+
+  proto::HostRecord host = make_host(300);
+  host.set_version(2);
+  put_host(host);
+  const SharedPageList pages = access_.list_host_pages();
+  ASSERT_EQ(pages->size(), 10);
+  for (size_t index = 0; index < pages->size(); ++index) {
+    EXPECT_EQ(pages->at(index).get_bytes().data() != previous->at(index).get_bytes().data(),
+              index == 4);
   }
 }
 

@@ -27,6 +27,7 @@ struct InitiatorStep {
 struct InitiatorCase {
   std::string name;
   std::vector<InitiatorStep> steps;
+  std::optional<ClaimRules> only_rules;  // By default, those of the feature levels 4 and 5.
 };
 
 std::ostream& operator<<(std::ostream& stream, const InitiatorCase& test_case) {
@@ -94,7 +95,8 @@ std::vector<InitiatorCase> list_initiator_cases() {
        {original_a, add_logouts(make_write(1, "b2", "a1"), 0, 7), make_write(0, "a1"),
         make_write(1, "b2"), make_write(0, "a1"), expect_refusal(original_b)}},
       {"PartnerAddressChangedWhileConnected",
-       {original_a, make_write(0, "a1", "b2"), make_write(1, "b2", "a1"), make_write(0, "a1")}},
+       {original_a, make_write(0, "a1", "b2"), make_write(1, "b2", "a1"), make_write(0, "a1")},
+       ClaimRules::kStrictFences},
       {"ReplacementAfterSeveralPartnerAddresses",
        {original_a, make_write(0, "a1", "b3"), replacement_b, expect_refusal(original_b),
         expect_refusal(make_write(1, "b3", "a1")), expect_refusal(original_a), replacement_a,
@@ -130,7 +132,8 @@ std::vector<InitiatorCase> list_initiator_cases() {
         expect_refusal(original_b), replacement_b, expect_refusal(original_b), replacement_a}},
       {"FenceFromBeforeUpgradeAdmitsUnseenPartnerPath",
        {use_third_level(make_write(0, "a1")), use_third_level(make_write(0, "a2")),
-        make_write(1, "b2"), expect_refusal(original_b), make_write(0, "a2")}},
+        make_write(1, "b2"), expect_refusal(original_b), make_write(0, "a2")},
+       ClaimRules::kStrictFences},
       {"FenceFromBeforeUpgradeAdmitsFurtherReplacement",
        {use_third_level(make_write(0, "a1")), use_third_level(make_write(0, "a2")), replacement_a,
         make_write(0, "a3", "b3"), expect_refusal(original_b), make_write(1, "b3", "a3")}},
@@ -151,8 +154,28 @@ std::vector<InitiatorCase> list_initiator_cases() {
       {"SettingMultipleAddressesAfterAddressChange",
        {make_nvme_write("one", 0, "a1"), make_nvme_write("one", 0, "a2"),
         make_nvme_write("one", 0, ""), make_nvme_write("one", 1, "")}},
+      {"ReplacementOnlyOnPartner",
+       {original_a, make_write(0, "a1", "b2"), make_write(1, "b2"), expect_refusal(original_a),
+        expect_refusal(original_b), make_write(1, "b2")},
+       ClaimRules::kSingleWriters},
+      {"ReplacementOnlyOnFormerOwner",
+       {original_a, make_write(1, "b1", "a2"), make_write(0, "a2"), expect_refusal(original_b),
+        expect_refusal(original_a), make_write(0, "a2")},
+       ClaimRules::kSingleWriters},
+      {"PartnerAddressChangedAfterLogoutOfBothPaths",
+       {original_a, add_logouts(make_write(0, "a1", "b2"), 7, 0), make_write(1, "b2", "a1"),
+        make_write(0, "a1"), make_write(1, "b2")}},
+      {"FenceFromBeforeUpgradeRefusesUnseenPartnerPath",
+       {use_third_level(make_write(0, "a1")), use_third_level(make_write(0, "a2")),
+        expect_refusal(original_b), replacement_a, replacement_b, expect_refusal(original_b)},
+       ClaimRules::kSingleWriters},
       {"KilledGatewayOfInitiator",
-       {original_a, original_b, original_a, gateway, original_b, original_a}},
+       {original_a, original_b, original_a, gateway, original_b, original_a},
+       ClaimRules::kStrictFences},
+      {"GatewayReplacesSilentInitiator",
+       {original_a, original_b, original_a, gateway, expect_refusal(original_b),
+        expect_refusal(original_a)},
+       ClaimRules::kSingleWriters},
   };
 }
 
@@ -192,6 +215,7 @@ class InitiatorClaimRulesTest : public testing::TestWithParam<InitiatorCase> {
   // Returns true if the write is admitted. Reloads the state afterwards, as a takeover does.
   bool execute_step(const InitiatorStep& step, bool is_confirmed_before_write) {
     claims_.set_strict_fences(!step.is_before_upgrade);
+    claims_.set_single_writers(!step.is_before_upgrade && rules_ == ClaimRules::kSingleWriters);
     InitiatorStep login = step;
     if (!is_confirmed_before_write) login.partner_address.clear();
     const WriterIdentity identity = make_identity(login);
@@ -212,24 +236,33 @@ class InitiatorClaimRulesTest : public testing::TestWithParam<InitiatorCase> {
     return is_admitted;
   }
 
+  void execute_case(ClaimRules rules) {
+    rules_ = rules;
+    if (GetParam().only_rules.value_or(rules) != rules) return;
+    for (const bool is_confirmed_before_write : {false, true}) {
+      claims_.remove_all_volumes();
+      size_t step_index = 0;
+      for (const InitiatorStep& step : GetParam().steps) {
+        EXPECT_EQ(execute_step(step, is_confirmed_before_write), step.is_admitted)
+            << "rules " << int{std::to_underlying(rules)} << ", step_index " << step_index
+            << ", is_confirmed_before_write " << is_confirmed_before_write;
+        ++step_index;
+      }
+    }
+  }
+
+  ClaimRules rules_ = ClaimRules::kSingleWriters;
   VolumeCatalog catalog_;
   HostSessionTable sessions_;
   Volume volume_;
   WriterClaims claims_{catalog_, sessions_, [] { return std::vector<WriterSession>(); },
+                       [](const std::string& /*host_name*/) { return true; },
                        [](VolumeId /*volume_id*/) {}};
 };
 
 TEST_P(InitiatorClaimRulesTest, AdmitsOnlyTheExpectedWrites) {
-  for (const bool is_confirmed_before_write : {false, true}) {
-    claims_.remove_all_volumes();
-    size_t step_index = 0;
-    for (const InitiatorStep& step : GetParam().steps) {
-      EXPECT_EQ(execute_step(step, is_confirmed_before_write), step.is_admitted)
-          << "step_index " << step_index << ", is_confirmed_before_write "
-          << is_confirmed_before_write;
-      ++step_index;
-    }
-  }
+  execute_case(ClaimRules::kStrictFences);
+  execute_case(ClaimRules::kSingleWriters);
 }
 
 INSTANTIATE_TEST_SUITE_P(Cases, InitiatorClaimRulesTest, testing::ValuesIn(list_initiator_cases()),

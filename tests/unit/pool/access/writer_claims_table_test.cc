@@ -64,6 +64,7 @@ class WriterClaimsTableTest : public testing::Test {
   HostSessionTable sessions_;
   Volume volume_;
   WriterClaims claims_{catalog_, sessions_, [this] { return open_sessions_; },
+                       [](const std::string& /*host_name*/) { return true; },
                        [](VolumeId /*volume_id*/) {}};
 };
 
@@ -270,9 +271,9 @@ TEST_F(StrictFencesTest, SharedVolumeCountsEveryOtherWriterButNoRestart) {
 TEST_F(StrictFencesTest, WritableMappingIsCountedApartFromSharedWriters) {
   claims_.set_shared(volume_.id(), true);
   const uint64_t first_count = run_gateway("one");
-  EXPECT_FALSE(may_write_access_have_changed(first_count, run_gateway("two")));
+  EXPECT_EQ(get_claim_generation(run_gateway("two")), get_claim_generation(first_count));
   claims_.count_writable_mapping(volume_.id());
-  EXPECT_TRUE(may_write_access_have_changed(first_count, run_gateway("one")));
+  EXPECT_NE(get_claim_generation(run_gateway("one")), get_claim_generation(first_count));
 }
 
 TEST_F(StrictFencesTest, EveryReplacedBootStaysFenced) {

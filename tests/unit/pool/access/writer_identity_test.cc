@@ -110,8 +110,8 @@ TEST_F(WriterIdentityTest, ClusterFileHasOneWritingMachine) {
     EXPECT_EQ(write_sector(*connect_from(origin)), kReservationConflict) << origin;
   }
   const uint64_t change_count = query_volume().writer_change_count();
-  EXPECT_EQ(write_sector(*connect_from("one")), kOk);
-  EXPECT_EQ(write_sector(*connect_from("one:/b.sock")), kOk);
+  EXPECT_EQ(write_sector(*connect_from("one")), kReservationConflict);
+  EXPECT_EQ(write_sector(*connect_from("one:/b.sock")), kReservationConflict);
   EXPECT_EQ(write_sector(*gateway), kOk);
   EXPECT_EQ(query_volume().writer_change_count(), change_count);
 }

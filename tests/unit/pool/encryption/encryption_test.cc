@@ -1,6 +1,8 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "base/secret_text.h"
 #include "pool/encryption/block_cipher.h"
 #include "runtime/linux/uring_runtime.h"
 
@@ -62,6 +64,35 @@ TEST(BlockCipherTest, CiphertextDependsOnLineageAndBlock) {
   const Bytes plaintext = make_counting_bytes(kBlockSize);
   EXPECT_NE(encrypt(cipher, 1, 0, plaintext), encrypt(cipher, 2, 0, plaintext));
   EXPECT_NE(encrypt(cipher, 1, 0, plaintext), encrypt(cipher, 1, kBlockSize, plaintext));
+}
+
+constexpr const char* kMasterKey =
+    "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+
+TEST(PoolKeyTest, EncodingOfTheKeyFileMakesNoDifference) {
+  const auto runtime = UringRuntime::create().value();
+  std::vector<std::string> files = list_marked_encodings(kMasterKey);
+  files.push_back(absl::AsciiStrToUpper(kMasterKey));
+  for (const std::string& contents : files) {
+    EXPECT_EQ(compute_key_fingerprint(contents), compute_key_fingerprint(kMasterKey));
+    EXPECT_TRUE(unwrap_pool_key(generate_wrapped_pool_key(*runtime, contents), kMasterKey));
+    EXPECT_TRUE(unwrap_pool_key(generate_wrapped_pool_key(*runtime, kMasterKey), contents));
+  }
+}
+
+// `openssl enc -id-aes256-wrap` wrapped kKey with the SHA-256 of kMasterKey with a UTF-8 byte order
+// mark, in UTF-16 with CRLF, and in upper case.
+TEST(PoolKeyTest, CleanKeyUnwrapsWhatTheBytesOfAnotherEncodingWrapped) {
+  for (const char* wrapped_key : {
+           "8fb4439ca2190c46fe4e77816721a43d135320c21d5a7091252536014a03d955d6e4d14e"
+           "394392185d263664fe73be33531aabd79de2b5c007ea936c8aa5429b5cc467003b2d5457",
+           "5f91cee160072331ebe071ba7f61aa0d166d327e7740ca5dff5cf3b98effac4cb9792f9c"
+           "db5327f70675a521b80869c0c5574c9204c346725e24bd047d6b919319e036fef235644d",
+           "b39c8abb0198f385eb99dcab3d266d20bc858154642b574fd88d1fb8210468585ebcb649"
+           "10b9a3a7829eb139b3a59b1bebb8f5b1d19f4456c126ee638e7437da0ccfe15cf533fc40",
+       }) {
+    EXPECT_EQ(unwrap_pool_key(absl::HexStringToBytes(wrapped_key), kMasterKey).value(), kKey);
+  }
 }
 
 TEST(PoolKeyTest, OnlyTheSameMasterKeyUnwraps) {

@@ -1,5 +1,6 @@
 #include <deque>
 #include <ranges>
+#include <thread>
 
 #include "config/private_file.h"
 #include "runtime/tls/certificates.h"
@@ -193,6 +194,59 @@ TEST_F(TlsStreamTest, ConcurrentHandshakesOutliveTheListenerAndClosedNeighbours)
   }));
   EXPECT_EQ(std::ranges::count(clients, "reply", &StreamPeer::received),
             kConnectionCount - closed_count);
+}
+
+TEST_F(TlsStreamTest, ReleasedStreamKeepsItsBufferedBytesOnAnotherThread) {
+  connect_peers();
+  server_.on_data = [](size_t /*size*/) { return 0; };
+  client_.send_text("unconsumed");
+  client_.stream->set_reading_paused(true);
+  const std::string output(4 * kMiB, 'o');
+  server_.send_text(output);
+  run_for(milliseconds(10));
+  ASSERT_GT(server_.stream->get_queued_bytes(), 0);
+  server_.stream->set_reading_paused(true);
+  std::unique_ptr<PortableStream> portable = runtime_->release_stream(server_.stream);
+
+  const auto worker = runtime_->start_worker().value();
+  StreamPeer moved;
+  worker->run_on_worker([&] {
+    moved.attach_stream(worker->get_runtime().resume_stream(std::move(portable)).value());
+    moved.on_data = [&moved](size_t size) {
+      moved.send_text(std::string(size, 'i'));
+      return size;
+    };
+    moved.stream->set_reading_paused(false);
+  });
+  client_.stream->set_reading_paused(false);
+  const std::string expected = output + "iiiiiiiiii";
+  EXPECT_TRUE(run_until([&] { return client_.received.size() == expected.size(); }));
+  worker->run_on_worker([&] { moved.stream.reset(); });
+  EXPECT_TRUE(client_.received == expected);
+  EXPECT_EQ(moved.received, "unconsumed");
+}
+
+TEST_F(TlsStreamTest, HandshakesTakeFewIterationsHoweverManyThereAre) {
+  constexpr size_t kConnectionCount = 200;
+  std::deque<StreamPeer> servers;
+  ASSERT_TRUE(start_server());
+  listener_.reset();
+  const auto listener = runtime_->listen(address_, [&servers](std::unique_ptr<Stream> stream) {
+    servers.emplace_back().attach_stream(std::move(stream));
+  });
+  std::deque<StreamPeer> clients(kConnectionCount);
+  for (StreamPeer& client : clients) {
+    client.attach_stream(runtime_->connect(address_));
+    client.send_text("request");
+  }
+  // Like a saturated loop. With one step per iteration, it would need 400 of them.
+  size_t iteration_count = 0;
+  ASSERT_TRUE(run_until([&] {
+    ++iteration_count;
+    std::this_thread::sleep_for(milliseconds(20));
+    return std::ranges::count(servers, "request", &StreamPeer::received) == kConnectionCount;
+  }));
+  EXPECT_LT(iteration_count, 2 * kConnectionCount);
 }
 
 TEST_F(TlsStreamTest, SendsNothingToAnotherNodeOrCluster) {

@@ -52,6 +52,15 @@ class InterceptingRuntime final : public Runtime {
   }
   uint64_t generate_random() override { return base_.generate_random(); }
   [[nodiscard]] uint64_t get_boot_id() const override { return base_.get_boot_id(); }
+  std::unique_ptr<WorkerLoop> share_worker(WorkerLoop& worker) override {
+    return base_.share_worker(worker);
+  }
+  std::unique_ptr<PortableStream> release_stream(std::unique_ptr<Stream>& stream) override {
+    return base_.release_stream(stream);
+  }
+  Result<std::unique_ptr<Stream>> resume_stream(std::unique_ptr<PortableStream> stream) override {
+    return base_.resume_stream(std::move(stream));
+  }
   Result<std::unique_ptr<WorkerLoop>> start_worker() override { return base_.start_worker(); }
 
  private:

@@ -26,7 +26,7 @@ class AbsentDiskTest : public DamageFixture {
           disks_.corrupt_block({disk.shelf_index, static_cast<uint16_t>(1 - disk.slot_index)},
                                row_index);
         }
-        stopped_shelf_index_ = (disk.shelf_index + 1) % kShelfCount;
+        stopped_shelf_index_ = (disk.shelf_index + 1) % kQuorumShelfCount;
       }
     }
     disks_.set_shelf_available(stopped_shelf_index_.value(), false);

@@ -289,9 +289,9 @@ TEST_P(RandomDamageTest, NothingIsWrongOrLostOnceTheDisksReturn) {
 TEST_P(RandomDamageTest, NothingIsWrongOrLostAfterBadSectorsAndAnAbsentShelf) {
   run_batches(30);
   for (int round = 0; round < 3 && !HasFailure(); ++round) {
-    const size_t absent_shelf_index = random_() % kShelfCount;
+    const size_t absent_shelf_index = random_() % kQuorumShelfCount;
     const DiskAddress disk =
-        disks_.list_shelf_disks((absent_shelf_index + 1) % kShelfCount).front();
+        disks_.list_shelf_disks((absent_shelf_index + 1) % kQuorumShelfCount).front();
     for (const auto& entry : disks_.get_disk_image(disk)) {
       if (random_() % 4 == 0) disks_.corrupt_block(disk, entry.first);
     }

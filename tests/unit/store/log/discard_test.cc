@@ -131,9 +131,67 @@ TEST_P(DiscardTest, EmptiesTheTableOfPartialBlocks) {
   restore_rows();
   run_background_work();
   EXPECT_EQ(count_unreadable_blocks(kRange), kMaxPartialBlocks + 1);
-  EXPECT_EQ(get_reported_sectors(1, 100), kAllSectors);
+  EXPECT_LE(store_->get_latest_map().partial_blocks.blocks.size(), kMaxPartialBlocks / 2);
+  const auto expect_written_sectors = [this](VolumeId volume_id, SectorMask sectors) {
+    for (uint64_t index = 0; index <= kMaxPartialBlocks; ++index) {
+      EXPECT_EQ(find_unreadable_sectors(volume_id, index * 100), kAllSectors ^ sectors) << index;
+      EXPECT_EQ(get_reported_sectors(volume_id, index * 100), kAllSectors ^ sectors) << index;
+    }
+  };
+  expect_written_sectors(1, 0b1);
+
+  // Garbage collection moves the masks with their blocks.
+  for (int round = 0; round < 100; ++round) {
+    Batch batch;
+    for (const auto& [volume_id, block_index] : choose_blocks(kRange, kBatchBlocks)) {
+      if (block_index % 100 != 0) batch.writes.push_back({volume_id, block_index});
+    }
+    commit_batch(batch);
+  }
+  reopen_store();
+  run_background_work();
+  expect_written_sectors(1, 0b1);
+
+  // A block with a mask can be the base of another version, and stays in a snapshot.
+  commit_batch({.volume_operations = {{2, 1}}});
+  for (uint64_t index = 0; index <= kMaxPartialBlocks; ++index) {
+    commit_batch({.writes = {{1, index * 100, 0b100}}});
+    run_background_work();
+  }
+  expect_written_sectors(1, 0b101);
+  expect_written_sectors(2, 0b1);
+
+  commit_batch({.volume_operations = {{2, 0}}});
   write_range(kRange);
   expect_no_loss();
+}
+
+TEST_P(DiscardTest, KeepsTheSectorsOfEveryPartialWriteToABlock) {
+  for (uint64_t index = 0; index <= kMaxPartialBlocks; ++index) damage_data_block(1, index * 100);
+  for (uint64_t index = 0; index < kMaxPartialBlocks; ++index) {
+    commit_batch({.writes = {{1, index * 100, 0b1}}});
+  }
+  commit_batch({.writes = {{1, 0, 0b10}, {1, kMaxPartialBlocks * 100, 0b1}}});
+  EXPECT_THAT(obstacle_, testing::HasSubstr("partly overwritten"));
+  EXPECT_EQ(find_unreadable_sectors(1, 0), kAllSectors ^ 0b11);
+  restore_rows();
+  run_background_work();
+  EXPECT_EQ(find_unreadable_sectors(1, 0), kAllSectors ^ 0b11);
+}
+
+TEST(LocationEntryTest, KeepsTheMaskBesideAnyAddress) {
+  constexpr uint64_t kMaxOffset = (uint64_t{1} << kSegmentOffsetBits) - 1;
+  for (const BlockAddress address :
+       {make_block_address(1, 0), make_block_address((1 << 24) - 1, kMaxOffset),
+        make_block_address((uint64_t{1} << 37) - 1, 8191)}) {
+    for (const SectorMask lost_sectors : {0, 0b1, 0b1111'1110}) {
+      const BlockTag tag = make_data_tag({1, 2, 3}, lost_sectors);
+      EXPECT_EQ(get_tag_kind(tag), BlockKind::kData);
+      const Location location = decode_location(make_location_entry({{address, 7}, tag}));
+      EXPECT_EQ(location.pointer, (BlockPointer{address, 7}));
+      EXPECT_EQ(location.lost_sectors, lost_sectors);
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DiscardTest, testing::Range<uint64_t>(0, 4));

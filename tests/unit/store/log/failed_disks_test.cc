@@ -7,7 +7,7 @@ namespace {
 
 struct FailureShape {
   size_t data_disks_per_shelf;
-  std::array<uint16_t, kShelfCount> failed_disk_counts;
+  std::array<uint16_t, kQuorumShelfCount> failed_disk_counts;
   bool is_extended = false;  // The pool was created with two disks per shelf.
 };
 
@@ -26,7 +26,8 @@ class FailedDisksTest : public LogStoreFixture, public testing::WithParamInterfa
     const auto initial_count = static_cast<uint16_t>(make_pool().data_disks_per_shelf);
     const auto final_count = static_cast<uint16_t>(GetParam().data_disks_per_shelf);
     for (uint16_t slot = initial_count; slot < final_count; ++slot) {
-      for (uint16_t index = 0; index < kShelfCount; ++index) disks_.replace_disk({index, slot});
+      for (uint16_t index = 0; index < kQuorumShelfCount; ++index)
+        disks_.replace_disk({index, slot});
     }
   }
 
@@ -46,7 +47,7 @@ TEST_P(FailedDisksTest, FullPoolIsOverwritten) {
   const BlockRange range{1, 0, (get_allocation_limit(kCapacityBytes) / kBlockSize) - kBatchBlocks};
   write_blocks(list_blocks(range));
   overwrite_randomly(range, range.block_count / kLargeBatchBlocks, kLargeBatchBlocks);
-  for (uint16_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (uint16_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     for (uint16_t slot = 0; slot < GetParam().failed_disk_counts[shelf_index]; ++slot) {
       ASSERT_TRUE(store_->get_disk_manager().fail_disk({shelf_index, slot}));
     }

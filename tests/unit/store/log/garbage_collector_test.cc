@@ -14,7 +14,11 @@ class GarbageCollectorTest : public LogStoreFixture {
                                 SegmentExceptions& exceptions) {
     const SpacePlan plan;
     const Logger logger = bed_.make_environment().logger;
-    GarbageCollector collector(log, writer, plan, exceptions, logger);
+    PageCache cache(0);
+    stripes::LayoutPublisher layouts(log.get_array());
+    MapThreads threads({}, layouts, cache);
+    VictimPrefetcher prefetcher(threads);
+    GarbageCollector collector(log, writer, plan, exceptions, prefetcher, logger);
     co_return co_await collector.collect_garbage();
   }
 };

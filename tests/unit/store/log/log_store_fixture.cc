@@ -24,9 +24,10 @@ std::multiset<std::string> split_lines(ByteSpan text) {
 LogStoreFixture::LogStoreFixture(uint64_t seed, TreeShape tree_shape)
     : LogStoreFixture(make_pool_config(kCapacityBlocks * kBlockSize), seed, tree_shape) {}
 
-LogStoreFixture::LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape)
+LogStoreFixture::LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape,
+                                 size_t shelf_count)
     : random_(seed),
-      bed_(pool, seed),
+      bed_(pool, seed, shelf_count),
       disks_(bed_.get_disks()),
       cluster_(*bed_.make_environment().pool.cluster),
       tree_shape_(tree_shape) {
@@ -119,6 +120,32 @@ bool LogStoreFixture::try_commit_changes(const Changes& changes, uint64_t max_ev
   metadata_ = concatenate_bytes(metadata_pages_);
   append_bytes(metadata_, owned->metadata);
   before_confirmation_();
+  store_->confirm_checkpoint();
+  return true;
+}
+
+bool LogStoreFixture::try_commit_overlapping(const Changes& first, const Changes& second,
+                                             uint64_t event_count, bool should_crash) {
+  Volumes volumes = volumes_;
+  const std::unique_ptr<OwnedBatch> first_batch = apply_changes(first, volumes);
+  const std::unique_ptr<OwnedBatch> second_batch = apply_changes(second, volumes);
+  const std::string first_root =
+      bed_.run_task(store_->write_checkpoint(first_batch->batch)).value();
+  Task<Result<std::string>> checkpoint = store_->write_checkpoint(second_batch->batch);
+  const TimePoint deadline = bed_.get_runtime().get_time() + std::chrono::milliseconds(100);
+  bed_.run_until([&] { return event_count-- == 0 || bed_.get_runtime().get_time() >= deadline; });
+  EXPECT_TRUE(checkpoint.is_running());
+  if (should_crash) {
+    checkpoint = {};
+    reopen_store();
+    return false;
+  }
+  root_ = first_root;
+  store_->confirm_checkpoint();
+  root_ = bed_.run_task(std::move(checkpoint)).value();
+  volumes_ = std::move(volumes);
+  metadata_ = concatenate_bytes(metadata_pages_);
+  append_bytes(metadata_, second_batch->metadata);
   store_->confirm_checkpoint();
   return true;
 }

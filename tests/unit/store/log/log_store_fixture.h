@@ -28,7 +28,8 @@ class LogStoreFixture : public testing::Test {
   static constexpr uint64_t kVolumeBlocks = kMaxVolumeSize / kBlockSize;
 
   explicit LogStoreFixture(uint64_t seed = 1, TreeShape tree_shape = {});
-  LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape = {});
+  LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape = {},
+                  size_t shelf_count = kQuorumShelfCount);
 
   static PoolConfig make_pool_config(uint64_t capacity_bytes);
   static BlockSet list_blocks(BlockRange range, uint64_t stride = 1);
@@ -39,6 +40,10 @@ class LogStoreFixture : public testing::Test {
   // Crashes instead, and returns false, if the checkpoint takes more than max_event_count events.
   bool try_commit_changes(const Changes& changes, uint64_t max_event_count);
   void commit_changes(const Changes& changes) { try_commit_changes(changes, UINT64_MAX); }
+  // Starts the second checkpoint before the first is committed. Crashes instead of that commit, and
+  // returns false, if should_crash is set. Either happens after event_count events of the second.
+  bool try_commit_overlapping(const Changes& first, const Changes& second, uint64_t event_count,
+                              bool should_crash);
   // Commits the blocks in batches of kBatchBlocks.
   void write_blocks(const BlockSet& blocks);
   void overwrite_randomly(BlockRange range, size_t batch_count, size_t batch_blocks = kBatchBlocks);

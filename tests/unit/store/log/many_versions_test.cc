@@ -323,12 +323,12 @@ class SnapshotDeletionTest : public LogStoreFixture {
 };
 
 TEST_F(SnapshotDeletionTest, OldestSnapshotLeavesTheUnchangedEntriesInPlace) {
-  feature_level_ = kThirdFeatureLevel;
+  feature_level_ = get_required_level(Feature::kFamilyRuns);
   expect_bounded_deletion_writes(kMaxCheckpointBlocks);
 }
 
 TEST_F(SnapshotDeletionTest, OldestSnapshotLeavesTheUnchangedEntriesInPlaceWithBlobCopies) {
-  feature_level_ = kFourthFeatureLevel;
+  feature_level_ = get_required_level(Feature::kMetadataRedundancy);
   // The manifest, the metadata and the family each have one block. At worst each copy adds a stripe
   // of one row, which has a block on each of the 6 disks.
   expect_bounded_deletion_writes(kMaxCheckpointBlocks + (3 * 6));

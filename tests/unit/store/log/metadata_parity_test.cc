@@ -30,7 +30,7 @@ class MetadataParityTest : public LogStoreFixture,
     for (const auto& [segment_id, segment] : layout.segments) {
       const SegmentColumn& first = segment.columns[0];
       const auto header = std::bit_cast<stripes::StripeHeader>(
-          *disks_.get_disk_image(stripes::get_disk_address(first.disk_index))
+          *disks_.get_disk_image(stripes::get_initial_disk_address(first.disk_index))
                .at(uint64_t{first.extent_index} * layout.rows_per_extent));
       if (header.entries[0].tag[0] == std::to_underlying(BlockKind::kData)) continue;
       const auto column = std::ranges::find(segment.columns, 0, &SegmentColumn::disk_index);
@@ -57,12 +57,12 @@ TEST_P(MetadataParityTest, MapSurvivesBadSectorsAndShelfLoss) {
 }
 
 TEST_P(MetadataParityTest, MapOfEarlierFeatureLevelIsRewritten) {
-  feature_level_ = kThirdFeatureLevel;
+  feature_level_ = get_required_level(Feature::kFamilyRuns);
   write_blocks(list_blocks(kRange));
   for (const auto& [segment_id, segment] : store_->get_array().get_layout().segments) {
     EXPECT_EQ(segment.column_count - segment.data_column_count, GetParam());
   }
-  feature_level_ = kFourthFeatureLevel;
+  feature_level_ = get_required_level(Feature::kMetadataRedundancy);
   commit_changes({});
   expect_tolerance_of_bad_sectors_and_shelf_loss();
 }

@@ -8,23 +8,27 @@ namespace {
 struct PoolShape {
   uint64_t capacity_mib;
   size_t data_disks_per_shelf;
+  size_t shelf_count = kQuorumShelfCount;
 };
 
 void PrintTo(const PoolShape& shape, std::ostream* output) {
   *output << shape.capacity_mib << "MiB_" << shape.data_disks_per_shelf << "DisksPerShelf";
+  if (shape.shelf_count != kQuorumShelfCount) *output << "_" << shape.shelf_count << "Shelves";
 }
 
 PoolConfig make_reserved_pool(PoolShape shape) {
   PoolConfig pool{.name = "pool",
                   .capacity_bytes = shape.capacity_mib * kMiB,
                   .data_disks_per_shelf = shape.data_disks_per_shelf};
-  pool.data_disk_size_bytes = get_target_data_disk_size(pool, get_columns_per_shelf(pool));
+  pool.data_disk_size_bytes =
+      get_target_data_disk_size(pool, get_columns_per_shelf(pool), shape.shelf_count);
   return pool;
 }
 
 class ParityReserveTest : public LogStoreFixture, public testing::WithParamInterface<PoolShape> {
  protected:
-  ParityReserveTest() : LogStoreFixture(make_reserved_pool(GetParam()), /*seed=*/1) {}
+  ParityReserveTest()
+      : LogStoreFixture(make_reserved_pool(GetParam()), /*seed=*/1, {}, GetParam().shelf_count) {}
 
   void expect_parity_during_overwrites(BlockRange range) {
     constexpr size_t kLargeBatchBlocks = 4 * kBatchBlocks;
@@ -91,7 +95,8 @@ TEST_P(ParityReserveTest, PoolThatFillsWithASlowShelfSurvivesTheLossOfAnother) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ParityReserveTest,
                          testing::Values(PoolShape{8, 1}, PoolShape{8, 2}, PoolShape{64, 1},
                                          PoolShape{64, 2}, PoolShape{64, 3}, PoolShape{64, 4},
-                                         PoolShape{64, 8}),
+                                         PoolShape{64, 8}, PoolShape{64, 2, 4}, PoolShape{64, 2, 8},
+                                         PoolShape{64, 1, 12}),
                          testing::PrintToStringParamName());
 
 }  // namespace

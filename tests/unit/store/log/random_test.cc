@@ -12,10 +12,12 @@ TreeShape choose_tree_shape(uint64_t seed) {
   return seed % 2 == 0 ? TreeShape() : TreeShape{.max_leaf_entries = 20, .max_children = 5};
 }
 
+size_t choose_encoder_count(uint64_t seed) { return seed % 10 < 6 ? 0 : 1 + (seed % 3); }
+
 // PAIRSTORE_STORE_SEEDS sets the number of seeds.
 auto list_seeds() {
   const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
-  return testing::Range<uint64_t>(0, count == nullptr ? 6 : std::stoull(count));
+  return testing::Range<uint64_t>(0, count == nullptr ? 10 : std::stoull(count));
 }
 
 class LogStoreConformanceTest : public testing::TestWithParam<uint64_t> {};
@@ -25,9 +27,51 @@ TEST_P(LogStoreConformanceTest, MatchesTheModelUnderShelfFaults) {
     return std::make_unique<LogStore>(std::move(environment), choose_tree_shape(GetParam()));
   };
   StoreConformanceOptions options{.create_store = create_log_store, .supports_clones = true};
+  options.encoder_count = choose_encoder_count(GetParam());
   options.pool.data_disks_per_shelf = 1 + ((GetParam() + 1) % 4);
   options.pool.data_disk_size_bytes =
       get_default_data_disk_size(options.pool.capacity_bytes, options.pool.data_disks_per_shelf);
+  check_store_conformance(options, GetParam());
+}
+
+StoreConformanceOptions make_wide_options(uint64_t seed, size_t shelf_count) {
+  const auto create_log_store = [seed](StoreEnvironment environment) {
+    return std::make_unique<LogStore>(std::move(environment), choose_tree_shape(seed));
+  };
+  StoreConformanceOptions options{.create_store = create_log_store,
+                                  .supports_clones = true,
+                                  .checkpoint_count = 50,
+                                  .shelf_count = shelf_count};
+  options.pool.data_disks_per_shelf = 1 + ((seed + shelf_count) % 4);
+  options.pool.data_disk_size_bytes = 0;
+  options.pool.data_disk_size_bytes =
+      get_target_data_disk_size(options.pool, get_columns_per_shelf(options.pool), shelf_count);
+  return options;
+}
+
+// Three consecutive seeds cover every number of shelves.
+TEST_P(LogStoreConformanceTest, WideStripesMatchTheModelUnderShelfFaults) {
+  for (size_t shelf_count = 4 + (GetParam() % 3); shelf_count <= kMaxShelfCount; shelf_count += 3) {
+    SCOPED_TRACE(fmt::format("{} shelves", shelf_count));
+    check_store_conformance(make_wide_options(GetParam(), shelf_count), GetParam());
+  }
+}
+
+TEST_P(LogStoreConformanceTest, MatchesTheModelWhileShelvesAreAddedAndRetired) {
+  StoreConformanceOptions options = make_wide_options(GetParam(), GetParam() % 3 == 0 ? 6 : 3);
+  options.checkpoint_count = 100;
+  options.changes_shelves = true;
+  check_store_conformance(options, GetParam());
+}
+
+// Ten consecutive seeds start with every number of shelves.
+TEST_P(LogStoreConformanceTest, MatchesTheModelUnderDeviceFaultsWhileAnyShelfIsRetired) {
+  StoreConformanceOptions options =
+      make_wide_options(GetParam() / 2, kQuorumShelfCount + (GetParam() % 10));
+  options.checkpoint_count = 100;
+  options.changes_shelves = true;
+  options.has_device_faults = true;
+  options.encoder_count = choose_encoder_count(GetParam() / 3);
   check_store_conformance(options, GetParam());
 }
 
@@ -42,6 +86,7 @@ class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public 
     cluster_.pairs[0].journal_size_bytes = 0;
     if (GetParam() % 4 < 2)
       cluster_.settings.store = {.map_cache_size = 32 * kKiB, .read_cache_size = 32 * kKiB};
+    if (const size_t count = choose_encoder_count(GetParam())) bed_.start_encoder_threads(count);
     reopen_store();
   }
 
@@ -107,6 +152,18 @@ TEST_P(LogStoreRandomTest, SeveralBatchesPerCheckpointMatchTheModel) {
       commit_changes(changes);
     if (round % 5 == 0) expect_model_contents();
     if (round % 20 == 0) expect_consistent_store();
+  }
+}
+
+TEST_P(LogStoreRandomTest, OverlappingCheckpointsMatchTheModel) {
+  for (int round = 1; round <= 60 && !HasFailure(); ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    const Changes first = choose_changes();
+    const Changes second = choose_changes(first.written_blocks.size());
+    const bool is_committed =
+        try_commit_overlapping(first, second, random_() % 100, random_() % 5 == 0);
+    if (!is_committed || round % 10 == 0) expect_model_contents();
+    if (round % 30 == 0) expect_consistent_store();
   }
 }
 

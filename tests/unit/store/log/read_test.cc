@@ -60,10 +60,36 @@ TEST_F(LogStoreReadTest, HolesNeedNoDiskRead) {
 TEST_F(LogStoreReadTest, ReadCacheKeepsTheMostRecentlyUsedBlocks) {
   cluster_.settings.store.read_cache_size = 2 * kCachedBlockSize;
   reopen_store();
-  for (const uint64_t block_index : {0, 1, 0, 2}) ASSERT_TRUE(read_range({1, block_index, 1}));
+  for (const uint64_t block_index : {0, 0, 1, 1, 0, 2, 2})
+    ASSERT_TRUE(read_range({1, block_index, 1}));
   EXPECT_EQ(count_disk_reads(BlockRange{1, 0, 1}), 0);
   EXPECT_EQ(count_disk_reads(BlockRange{1, 2, 1}), 0);
   EXPECT_EQ(count_disk_reads(BlockRange{1, 1, 1}), 1);
+}
+
+TEST_F(LogStoreReadTest, ScanInSmallReadsEvictsNothing) {
+  constexpr BlockRange kHotRange{1, 0, 4};
+  cluster_.settings.store.read_cache_size = 8 * kCachedBlockSize;
+  reopen_store();
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(read_range(kHotRange));
+  for (uint64_t block_index = 4; block_index < 200; ++block_index) {
+    ASSERT_TRUE(read_range({1, block_index, 1}));
+  }
+  EXPECT_EQ(count_disk_reads(kHotRange), 0);
+}
+
+TEST_F(LogStoreReadTest, BlockWithoutANeededSectorIsNeitherReadNorChanged) {
+  const Bytes expected = read_range({1, 0, 3}).value();
+  destroy_row_of({1, 1, 1});
+  reopen_store();
+  Bytes blocks(3 * kBlockSize, std::byte{7});
+  Completion<Status> completion;
+  store_->read_sectors({1, 0, 3}, {0, kAllSectors, 0}, blocks, completion.make_callback());
+  ASSERT_TRUE(
+      bed_.run_task([](auto& result) -> Task<Status> { co_return co_await result; }(completion)));
+  Bytes expected_blocks = expected;
+  std::fill_n(&expected_blocks[kBlockSize], kBlockSize, std::byte{7});
+  EXPECT_TRUE(blocks == expected_blocks);
 }
 
 TEST_F(LogStoreReadTest, ReadInALongIterationIsNotCached) {
@@ -86,7 +112,9 @@ TEST_F(LogStoreReadTest, ReadInALongIterationIsNotCached) {
         bed_.run_task([](auto& result) -> Task<Status> { co_return co_await result; }(completion)));
   };
   read_block();
+  read_block();
   clock.elapsed_time = {};
+  EXPECT_EQ(count_disk_reads(read_block), 1);
   EXPECT_EQ(count_disk_reads(read_block), 1);
   EXPECT_EQ(count_disk_reads(read_block), 0);
 }

@@ -221,7 +221,8 @@ TEST_F(RecordRunsTest, StoreOpensWithAnyOneDamagedBlockAndWithoutAShelf) {
 }
 
 TEST_F(RecordRunsTest, BlobsHaveCopiesFromFeatureLevel4) {
-  for (const FeatureLevel level : {kThirdFeatureLevel, kFourthFeatureLevel}) {
+  for (const FeatureLevel level : {get_required_level(Feature::kFamilyRuns),
+                                   get_required_level(Feature::kMetadataRedundancy)}) {
     feature_level_ = level;
     add_pages();
     add_snapshots(2, 2);
@@ -230,19 +231,21 @@ TEST_F(RecordRunsTest, BlobsHaveCopiesFromFeatureLevel4) {
     std::ranges::copy(list_blobs(checkpoint->family_runs), std::back_inserter(blobs));
     blobs.push_back(checkpoint->manifest);
     for (const Blob& blob : blobs) {
-      EXPECT_EQ(blob.copy_pointers.size(), level == kFourthFeatureLevel ? blob.pointers.size() : 0);
+      EXPECT_EQ(blob.copy_pointers.size(), level == get_required_level(Feature::kMetadataRedundancy)
+                                               ? blob.pointers.size()
+                                               : 0);
     }
   }
   expect_consistent_store();
 }
 
 TEST_F(RecordRunsTest, FullPoolWithLargeMetadataKeepsWritingCheckpoints) {
-  feature_level_ = kThirdFeatureLevel;
+  feature_level_ = get_required_level(Feature::kFamilyRuns);
   while (metadata_pages_.size() < 2 * kPageCount) metadata_pages_.push_back(make_page());
   const BlockRange range{1, 0, kCapacityBlocks};
   write_blocks(list_blocks(range));
   overwrite_randomly(range, 20);
-  feature_level_ = kFourthFeatureLevel;
+  feature_level_ = get_required_level(Feature::kMetadataRedundancy);
   for (int round = 0; round < 3; ++round) {
     reopen_store();
     overwrite_randomly(range, 20);
@@ -256,7 +259,7 @@ TEST_F(RecordRunsTest, FormatVersion3StartsWithFeatureLevel3) {
   add_snapshots(2, 70);
   EXPECT_EQ(get_format_version(), 2);
   expect_consistent_store();
-  feature_level_ = kThirdFeatureLevel;
+  feature_level_ = get_required_level(Feature::kFamilyRuns);
   add_snapshots(2, 1);
   EXPECT_EQ(get_format_version(), 3);
   expect_consistent_store();

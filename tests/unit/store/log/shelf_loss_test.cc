@@ -33,7 +33,7 @@ class ShelfLossTest : public testing::WithParamInterface<uint64_t>, public Damag
 
   DiskAddress choose_other_disk(size_t lost_shelf_index) {
     const std::vector<DiskAddress> disks =
-        disks_.list_shelf_disks((lost_shelf_index + 1 + (random_() % 2)) % kShelfCount);
+        disks_.list_shelf_disks((lost_shelf_index + 1 + (random_() % 2)) % kQuorumShelfCount);
     return disks[random_() % disks.size()];
   }
 
@@ -131,7 +131,7 @@ TEST_P(ShelfLossTest, AnyShelfCanBeLostOnceNothingIsDegraded) {
     for (int count = 0; count < 10; ++count) overwrite_blocks();
     wait_for_reported_redundancy();
 
-    const size_t shelf_index = random_() % kShelfCount;
+    const size_t shelf_index = random_() % kQuorumShelfCount;
     disks_.set_shelf_available(shelf_index, false);
     if (random_() % 2 == 0) take_over();
     ASSERT_EQ(count_unreadable_blocks(kRange), 0);

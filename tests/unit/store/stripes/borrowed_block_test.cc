@@ -12,8 +12,8 @@ class BorrowedBlockTest : public SegmentArrayFixture, public testing::WithParamI
   static constexpr size_t kBlockCount = 3000;  // Several times the write window.
 
   BorrowedBlockTest() {
-    while (threads_.size() < GetParam()) threads_.push_back(*bed_.get_runtime().start_worker());
-    environment_.encoder_threads = {threads_, store_loop_.get()};
+    bed_.start_encoder_threads(GetParam());
+    environment_.encoder_threads = bed_.make_environment().encoder_threads;
     reopen_array();
     for (size_t value = 1; value <= kBlockCount; ++value) {
       contents_.push_back(make_test_block(value));
@@ -48,8 +48,6 @@ class BorrowedBlockTest : public SegmentArrayFixture, public testing::WithParamI
     EXPECT_THAT(list_defects(), testing::IsEmpty());
   }
 
-  std::unique_ptr<WorkerLoop> store_loop_ = *bed_.get_runtime().start_worker();
-  std::vector<std::unique_ptr<WorkerLoop>> threads_;
   std::deque<MemoryDiskArray::Block> contents_;
   SegmentId segment_id_ = 0;
 };

@@ -5,12 +5,13 @@
 namespace pairstore {
 namespace {
 
-// The parameters are the disks per shelf and the seed.
+// The parameters are the disks per shelf, the seed and the number of shelves.
 class RandomFaultTest : public SegmentArrayFixture,
-                        public testing::WithParamInterface<std::tuple<size_t, uint64_t>> {
+                        public testing::WithParamInterface<std::tuple<size_t, uint64_t, size_t>> {
  protected:
   RandomFaultTest()
-      : SegmentArrayFixture(std::get<0>(GetParam()), std::get<1>(GetParam())),
+      : SegmentArrayFixture(std::get<0>(GetParam()), std::get<1>(GetParam()),
+                            std::get<2>(GetParam())),
         random_(std::get<1>(GetParam())) {}
 
   void run_random_events() {
@@ -80,7 +81,7 @@ class RandomFaultTest : public SegmentArrayFixture,
 
 TEST_P(RandomFaultTest, FaultsOfOneShelfAtATimeLeaveNoDefect) {
   for (size_t round = 0; round < 12 && !HasFailure(); ++round) {
-    const size_t shelf_index = random_() % kShelfCount;
+    const size_t shelf_index = random_() % bed_.get_shelf_count();
     for (size_t count = 0; count < 6; ++count) run_checkpoint_with_fault(shelf_index);
     expect_all_blocks_readable();
     restore_shelf(shelf_index);
@@ -97,7 +98,11 @@ TEST_P(RandomFaultTest, FaultsOfOneShelfAtATimeLeaveNoDefect) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, RandomFaultTest,
                          testing::Combine(testing::Values(1, 2, 3, 5),
-                                          testing::Range<uint64_t>(1, 4)));
+                                          testing::Range<uint64_t>(1, 4),
+                                          testing::Values(kQuorumShelfCount)));
+INSTANTIATE_TEST_SUITE_P(WideLayouts, RandomFaultTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Values(1),
+                                          testing::Values(4, 8, 12)));
 
 }  // namespace
 }  // namespace pairstore

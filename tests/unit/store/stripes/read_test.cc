@@ -113,12 +113,12 @@ TEST_F(StripeReadTest, FrozenShelfDelaysOnlyTheFirstReadsAndByLessThan50Millisec
 
 TEST_F(StripeReadTest, ReadsAreNotHedgedWhenAllShelvesAreSlow) {
   commit_blocks(1500);
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     disks_.set_shelf_frozen(shelf_index, true);
   }
   Task<Status> read = read_blocks(blocks_);
   bed_.run_for(milliseconds(201));
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     disks_.set_shelf_frozen(shelf_index, false);
   }
   EXPECT_TRUE(bed_.run_task(std::move(read)));

@@ -17,7 +17,7 @@ class RebuildTest : public SegmentArrayFixture {
 
 TEST_F(RebuildTest, EveryShelfCanBeReplacedInTurn) {
   for (const size_t block_count : {1, 900, 2, 3, 50}) commit_blocks(block_count);
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     replace_shelf(shelf_index);
     EXPECT_GE(array_->get_degraded_bytes(), blocks_.size() * kBlockSize);
     wait_for_rebuild();
@@ -235,6 +235,25 @@ TEST_F(ScrubTest, ScrubContinuesAfterATakeoverAndReportsLostRows) {
   bed_.run_for(milliseconds(1100));
   EXPECT_FALSE(array_->get_redundancy_status().has_scrub());
   EXPECT_EQ(array_->get_redundancy_status().lost_row_count(), 1);
+}
+
+class RebuildOrderTest : public SegmentArrayFixture {};
+
+TEST_F(RebuildOrderTest, SegmentsWithTheLeastRedundancyGoFirst) {
+  bed_.get_settings().rebuild.bytes_per_second = kMiB;
+  commit_blocks(16 * 4 * kRowsPerExtent);
+  // Only the newer segments lack this disk too.
+  disks_.set_disk_available({0, 0}, false);
+  commit_blocks(4 * kRowsPerExtent, SegmentWidth::kAllDisks);
+  disks_.replace_disk({1, 0});
+  disks_.set_disk_available({0, 0}, true);
+  const auto get_unprotected_bytes = [this] {
+    return array_->get_redundancy_status().unprotected_bytes();
+  };
+  const uint64_t degraded_bytes = array_->get_degraded_bytes();
+  ASSERT_GT(get_unprotected_bytes(), 0);
+  ASSERT_TRUE(bed_.run_until([&] { return get_unprotected_bytes() == 0; }));
+  EXPECT_GT(array_->get_degraded_bytes(), degraded_bytes / 2);
 }
 
 }  // namespace

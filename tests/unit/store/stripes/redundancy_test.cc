@@ -241,7 +241,7 @@ TEST_F(RedundancyTest, FailedDiskIsRequiredWhileAnotherShelfIsUnreadable) {
 TEST_F(RedundancyTest, BadSectorsInDifferentRowsFailNoReadAndNoScrub) {
   commit_blocks(200);
   disks_.get_options().is_block_unreadable = [](DiskAddress disk, uint64_t block_index) {
-    return block_index == 10 + stripes::get_disk_index(disk);
+    return block_index == 10 + (disk.slot_index * kQuorumShelfCount) + disk.shelf_index;
   };
   expect_all_blocks_readable();
   run_scrub();

@@ -36,7 +36,8 @@ TEST_F(ReplacementTest, EverySetOfOriginalsCanReturnAfterWritesAndATakeover) {
     SCOPED_TRACE(fmt::format("missing disks {:06b}", mask));
     std::vector<DiskAddress> addresses;
     for (size_t index = 0; index < kDiskCount; ++index) {
-      if (stripes::DiskMask(mask)[index]) addresses.push_back(stripes::get_disk_address(index));
+      if (stripes::DiskMask(mask)[index])
+        addresses.push_back(stripes::get_initial_disk_address(index));
     }
     while (!descriptors_.empty()) delete_segment(descriptors_.begin()->first);
     commit_blocks(20);

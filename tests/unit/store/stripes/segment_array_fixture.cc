@@ -1,15 +1,15 @@
 #include "unit/store/stripes/segment_array_fixture.h"
 
 #include "runtime/condition.h"
-#include "store/stripes/disk_table.h"
+#include "store/stripes/array_replica.h"
 
 namespace pairstore {
 
-SegmentArrayFixture::SegmentArrayFixture(size_t disks_per_shelf, uint64_t seed)
+SegmentArrayFixture::SegmentArrayFixture(size_t disks_per_shelf, uint64_t seed, size_t shelf_count)
     : bed_({.name = "pool",
             .data_disks_per_shelf = disks_per_shelf,
             .data_disk_size_bytes = 96 * kRowsPerExtent * kBlockSize},
-           seed),
+           seed, shelf_count),
       disks_(bed_.get_disks()),
       environment_(bed_.make_environment()) {
   reopen_array();
@@ -122,7 +122,8 @@ void SegmentArrayFixture::run_scrub() {
 }
 
 DiskAddress SegmentArrayFixture::get_column_disk(SegmentId segment_id, size_t column) const {
-  return stripes::get_disk_address(descriptors_.at(segment_id).columns[column].disk_index);
+  return array_->get_layout().disk_addresses.at(
+      descriptors_.at(segment_id).columns[column].disk_index);
 }
 
 void SegmentArrayFixture::corrupt_cell(SegmentId segment_id, size_t column, uint64_t row) {
@@ -131,7 +132,12 @@ void SegmentArrayFixture::corrupt_cell(SegmentId segment_id, size_t column, uint
 }
 
 proto::DataDiskStatus SegmentArrayFixture::get_disk_status(DiskAddress address) const {
-  return array_->get_redundancy_status().disks(static_cast<int>(stripes::get_disk_index(address)));
+  const proto::RedundancyStatus status = array_->get_redundancy_status();
+  const auto found = std::ranges::find_if(status.disks(), [address](const auto& disk) {
+    return disk.shelf_index() == address.shelf_index && disk.slot_index() == address.slot_index;
+  });
+  PAIRSTORE_CHECK(found != status.disks().end());
+  return *found;
 }
 
 }  // namespace pairstore

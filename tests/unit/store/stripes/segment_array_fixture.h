@@ -18,7 +18,8 @@ class SegmentArrayFixture : public testing::Test {
 
   static constexpr uint64_t kRowsPerExtent = 128;
 
-  explicit SegmentArrayFixture(size_t disks_per_shelf = 2, uint64_t seed = 1);
+  explicit SegmentArrayFixture(size_t disks_per_shelf = 2, uint64_t seed = 1,
+                               size_t shelf_count = kQuorumShelfCount);
 
   // Crashes the owner, and restores the last commit.
   void reopen_array();

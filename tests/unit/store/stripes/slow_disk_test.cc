@@ -49,11 +49,64 @@ TEST_F(SlowDiskTest, SlowDisksOnTwoShelvesAreBypassedWithFullParity) {
   expect_all_blocks_readable();
 }
 
+// SegmentWidth::kSingleParity is the choice of a pool that is over half full.
+class VerySlowShelfTest : public SlowDiskTest {
+ protected:
+  void SetUp() override {
+    set_shelf_latency(0, kSlowDiskLatency);
+    ASSERT_THAT(run_checkpoints(300), testing::SizeIs(2));
+    for (const auto& [segment_id, descriptor] : std::map(descriptors_)) delete_segment(segment_id);
+    set_shelf_latency(0, std::chrono::milliseconds(500));
+  }
+
+  // Returns the duration of the last one.
+  Duration run_wide_checkpoints(double priority) {
+    TimePoint start_time;
+    for (int index = 0; index < 10; ++index) {
+      start_time = environment_.runtime.get_time();
+      array_->set_priority(priority);
+      commit_blocks(3, SegmentWidth::kSingleParity);
+    }
+    return environment_.runtime.get_time() - start_time;
+  }
+};
+
+TEST_F(VerySlowShelfTest, KeepsItsColumnsWhileCheckpointsDelayNoHost) {
+  run_wide_checkpoints(0.5);
+  EXPECT_EQ(array_->get_degraded_bytes(), 0);
+}
+
+TEST_F(VerySlowShelfTest, IsExcludedFromUrgentCheckpointsAndRebuiltAfterItsRecovery) {
+  EXPECT_LT(run_wide_checkpoints(1), kSlowDiskLatency);
+  EXPECT_GT(array_->get_degraded_bytes(), 0);
+  EXPECT_EQ(get_disk_status({0, 0}).health(), proto::DISK_HEALTH_STALLED);
+  EXPECT_THAT(run_checkpoints(0), testing::SizeIs(2));
+  expect_all_blocks_readable();
+
+  disks_.get_options().added_latencies.clear();
+  bed_.run_for(std::chrono::seconds(30));
+  EXPECT_THAT(run_checkpoints(0), testing::IsEmpty());
+  wait_for_rebuild();
+  EXPECT_EQ(array_->get_degraded_bytes(), 0);
+  disks_.set_shelf_available(1, false);
+  expect_all_blocks_readable();
+}
+
+TEST_F(VerySlowShelfTest, IsReadmittedWhenAnotherShelfFails) {
+  run_wide_checkpoints(1);
+  ASSERT_EQ(get_disk_status({0, 0}).health(), proto::DISK_HEALTH_STALLED);
+  disks_.set_shelf_available(1, false);
+  run_wide_checkpoints(1);
+  EXPECT_NE(get_disk_status({0, 0}).health(), proto::DISK_HEALTH_STALLED);
+  disks_.set_shelf_available(1, true);
+  expect_all_blocks_readable();
+}
+
 TEST_F(SlowDiskTest, IdlePoolReportsOnlyADiskThatStaysMuchSlower) {
   constexpr Duration kLatency = std::chrono::milliseconds(100);
   constexpr Duration kSurveyTime = std::chrono::seconds(30);
   commit_blocks(3);
-  for (size_t index = 0; index < kShelfCount; ++index) set_shelf_latency(index, kLatency);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) set_shelf_latency(index, kLatency);
   disks_.get_options().added_latencies[{1, 1}] = 3 * kLatency;
   bed_.run_for(kSurveyTime);
   EXPECT_THAT(run_checkpoints(0), testing::IsEmpty());
@@ -121,7 +174,7 @@ TEST_F(SlowDiskTest, RebuildDoesNotWaitForASlowDisk) {
 // The first write to shelf 0 would look like a stall, unless the idle shelves are probed.
 TEST_F(SlowDiskTest, AbruptSlowdownOfAllShelvesFailsNoCheckpoint) {
   array_->set_priority(0);
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     set_shelf_latency(index, std::chrono::milliseconds(300));
   }
   EXPECT_TRUE(bed_.run_task(try_commit_blocks(600, SegmentWidth::kAvailableDisks)));

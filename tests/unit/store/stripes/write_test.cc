@@ -289,7 +289,7 @@ TEST_F(StripeWriteTest, StoredSlotsThatNeverHadADiskAreDropped) {
   constexpr size_t kDiskRecordSize = 24;
   commit_blocks(1);
   const uint64_t capacity_bytes = array_->get_max_capacity_bytes();
-  state_.append(2 * kShelfCount * kDiskRecordSize, '\0');
+  state_.append(2 * kQuorumShelfCount * kDiskRecordSize, '\0');
   reopen_array();
   EXPECT_EQ(array_->get_redundancy_status().disks_size(), 6);
   EXPECT_EQ(array_->get_max_capacity_bytes(), capacity_bytes);
@@ -300,7 +300,7 @@ TEST_F(StripeWriteTest, SlotCountsOnceEveryShelfHasADiskInIt) {
   commit_blocks(1);
   const uint64_t capacity_bytes = array_->get_max_capacity_bytes();
   const size_t free_count = array_->get_free_segment_count();
-  for (uint16_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (uint16_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
     std::ignore = array_->select_allocation_disks(std::nullopt);
     EXPECT_EQ(array_->get_max_capacity_bytes(), capacity_bytes);
     EXPECT_EQ(array_->get_free_segment_count(), free_count);
@@ -329,7 +329,7 @@ TEST_F(StripeWriteTest, EmptySlotsAreAllocatedOnlyInAnOvercommittedPool) {
   SegmentDescriptor descriptor = descriptors_[1];
   for (SegmentColumn& column : descriptor.columns) ++column.extent_index;
   for (SegmentColumn& column : descriptor.columns) {
-    if (column.disk_index == 2) column.disk_index += 2 * kShelfCount;  // The empty slot.
+    if (column.disk_index == 2) column.disk_index += 2 * kQuorumShelfCount;  // The empty slot.
   }
   ASSERT_TRUE(array_->restore_segment(2, descriptor));
   EXPECT_GT(count_free_segments(0), free_count);
@@ -345,7 +345,8 @@ TEST_F(StripeWriteTest, InvalidStateAndDescriptorsAreRefused) {
 
 TEST(GeometryTest, SegmentTableOf25TerabytesIsSmall) {
   const stripes::Geometry geometry = stripes::choose_geometry({.data_disk_size_bytes = 8 * kTiB});
-  EXPECT_LE(geometry.extents_per_disk * sizeof(SegmentDescriptor), 200 * kKiB);
+  EXPECT_LE(geometry.extents_per_disk * view_stored_descriptor({.column_count = 6}).size(),
+            200 * kKiB);
   EXPECT_EQ(uint64_t{geometry.extents_per_disk} * geometry.rows_per_extent * kBlockSize, 8 * kTiB);
 }
 

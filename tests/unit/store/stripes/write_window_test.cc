@@ -25,5 +25,19 @@ TEST(WriteWindowTest, FollowsTheLowestLatencyOfThePreviousCheckpointAtLowPriorit
   EXPECT_EQ(window.get_size(), WriteWindow::kMaxSize);
 }
 
+TEST(WriteWindowTest, GrowsForUrgentCheckpointsWhileTheDisksAreFast) {
+  WriteWindow window;
+  for (int count = 0; count < 10; ++count) {
+    window.record_write(1ms);
+    window.start_checkpoint(1);
+  }
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxScale * WriteWindow::kMaxSize);
+
+  window.record_write(1ms);
+  window.record_write(30ms);
+  window.start_checkpoint(1);
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxSize);
+}
+
 }  // namespace
 }  // namespace pairstore::stripes

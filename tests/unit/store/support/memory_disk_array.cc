@@ -23,12 +23,13 @@ Status make_status(bool is_available, bool has_io_error) {
 
 }  // namespace
 
-MemoryDiskArray::MemoryDiskArray(Clock& clock, const PoolConfig& pool, uint64_t seed)
+MemoryDiskArray::MemoryDiskArray(Clock& clock, const PoolConfig& pool, uint64_t seed,
+                                 size_t shelf_count)
     : clock_(clock),
       disk_size_bytes_(pool.data_disk_size_bytes),
       random_(seed),
       completion_timer_(clock.create_timer([this] { complete_next_operation(); })) {
-  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+  for (size_t shelf_index = 0; shelf_index < shelf_count; ++shelf_index) {
     for (size_t slot_index = 0; slot_index < pool.data_disks_per_shelf; ++slot_index) {
       replace_disk({static_cast<uint16_t>(shelf_index), static_cast<uint16_t>(slot_index)});
     }
@@ -37,8 +38,12 @@ MemoryDiskArray::MemoryDiskArray(Clock& clock, const PoolConfig& pool, uint64_t 
 
 DiskState MemoryDiskArray::get_disk_state(DiskAddress address) const {
   const auto entry = disks_.find(address);
-  return entry == disks_.end() || !entry->second.state.is_available ? DiskState{}
-                                                                    : entry->second.state;
+  if (entry == disks_.end()) return {};
+  if (entry->second.state.is_available) return entry->second.state;
+  return {.is_reported_failed = std::ranges::any_of(disks_, [&](const auto& other) {
+            return other.first.shelf_index == address.shelf_index &&
+                   other.second.state.is_available;
+          })};
 }
 
 void MemoryDiskArray::read(DiskAddress address, uint64_t offset, size_t length,
@@ -148,10 +153,28 @@ void MemoryDiskArray::set_shelf_frozen(size_t shelf_index, bool is_frozen) {
   restart_timer();
 }
 
-void MemoryDiskArray::replace_disk(DiskAddress address) {
+void MemoryDiskArray::install_spare(DiskAddress address, uint64_t size_bytes) {
+  const auto spare =
+      std::ranges::find_if(options_.spare_sizes, [&](uint64_t size) { return size >= size_bytes; });
+  if (spare == options_.spare_sizes.end()) return;
+  spare_timer_ =
+      clock_.create_timer([this, address, size = *spare] { replace_disk(address, size); });
+  spare_timer_->start(Duration::zero());
+  options_.spare_sizes.erase(spare);
+}
+
+void MemoryDiskArray::resize_disk(DiskAddress address, uint64_t size_bytes) {
+  disks_.at(address).state.size_bytes = size_bytes;
+  notify_listener();
+}
+
+void MemoryDiskArray::replace_disk(DiskAddress address, std::optional<uint64_t> size_bytes) {
+  const auto previous = disks_.find(address);
+  if (!size_bytes)
+    size_bytes = previous == disks_.end() ? disk_size_bytes_ : previous->second.state.size_bytes;
   if (disks_.contains(address)) set_disk_available(address, false);
   disks_[address] = {
-      .state = {.is_available = true, .disk_id = random_() | 1, .size_bytes = disk_size_bytes_}};
+      .state = {.is_available = true, .disk_id = random_() | 1, .size_bytes = *size_bytes}};
   notify_listener();
 }
 

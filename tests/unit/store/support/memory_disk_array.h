@@ -25,6 +25,7 @@ class MemoryDiskArray final : public DiskArray {
     std::optional<DiskAddress> broken_disk;  // Stays available, but fails every operation.
     // Optional. A read fails with kIoError if this accepts one of its blocks.
     std::function<bool(DiskAddress, uint64_t /*block_index*/)> is_block_unreadable;
+    std::vector<uint64_t> spare_sizes;  // install_spare() takes the first one that suffices.
   };
 
   struct Counters {
@@ -35,7 +36,8 @@ class MemoryDiskArray final : public DiskArray {
     uint64_t sync_count = 0;
   };
 
-  MemoryDiskArray(Clock& clock, const PoolConfig& pool, uint64_t seed);
+  MemoryDiskArray(Clock& clock, const PoolConfig& pool, uint64_t seed,
+                  size_t shelf_count = kQuorumShelfCount);
 
   [[nodiscard]] DiskState get_disk_state(DiskAddress address) const override;
   void read(DiskAddress address, uint64_t offset, size_t length,
@@ -43,6 +45,7 @@ class MemoryDiskArray final : public DiskArray {
   void write(DiskAddress address, uint64_t offset, std::span<const ByteSpan> parts,
              Durability durability, Callback<Status> on_complete) override;
   void sync(DiskAddress address, Callback<Status> on_complete) override;
+  void install_spare(DiskAddress address, uint64_t size_bytes) override;
 
   Options& get_options() { return options_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
@@ -60,8 +63,10 @@ class MemoryDiskArray final : public DiskArray {
   // A frozen shelf completes nothing. It becomes unavailable after Options::shelf_timeout, and
   // available again when it is no longer frozen.
   void set_shelf_frozen(size_t shelf_index, bool is_frozen);
-  // Installs an empty, available disk with a new ID. address may be an unused slot.
-  void replace_disk(DiskAddress address);
+  // Installs an empty, available disk with a new ID. address may be an unused slot. By default it
+  // has the size of its predecessor, or else the pool's data_disk_size_bytes.
+  void replace_disk(DiskAddress address, std::optional<uint64_t> size_bytes = std::nullopt);
+  void resize_disk(DiskAddress address, uint64_t size_bytes);
   // Like replace_disk(), but keeps the original for restore_original_disk(), which destroys the
   // replacement.
   void hide_original_disk(DiskAddress address);
@@ -113,7 +118,8 @@ class MemoryDiskArray final : public DiskArray {
   std::map<DiskAddress, Disk> hidden_disks_;
   OperationMap operations_;
   std::unique_ptr<Timer> completion_timer_;
-  std::array<std::unique_ptr<Timer>, kShelfCount> freeze_timers_;  // Null unless frozen.
+  std::unique_ptr<Timer> spare_timer_;
+  std::array<std::unique_ptr<Timer>, kMaxShelfCount> freeze_timers_;  // Null unless frozen.
   Callback<> on_state_change_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/disks.pb.h"
 #include "runtime/condition.h"
 #include "unit/store/support/store_model.h"
 
@@ -23,7 +24,12 @@ bool is_each_sector_from(ByteSpan actual, ByteSpan first, ByteSpan second) {
 class ConformanceRun {
  public:
   ConformanceRun(const StoreConformanceOptions& options, uint64_t seed)
-      : options_(options), random_(seed), bed_(options.pool, seed), disks_(bed_.get_disks()) {}
+      : options_(options),
+        random_(seed),
+        bed_(options.pool, seed, options.shelf_count),
+        disks_(bed_.get_disks()) {
+    if (options.encoder_count > 0) bed_.start_encoder_threads(options.encoder_count);
+  }
 
   void run_checks() {
     reopen_store();
@@ -37,6 +43,12 @@ class ConformanceRun {
       while (!has_failed() && !try_checkpoint(owned->batch)) verify_contents();
       if (draw_one_in(4)) verify_contents();
       if (faulty_shelf_ && draw_one_in(4)) heal_shelf();
+      if (options_.has_device_faults && !faulty_shelf_ && draw_one_in(10))
+        grow_one_disk_per_shelf();
+      if ((bed_.get_shelf_count() > kQuorumShelfCount || options_.has_device_faults) &&
+          !faulty_shelf_ && draw_one_in(4)) {
+        verify_contents_without_a_shelf();
+      }
       if (draw_one_in(20)) save_disk_images();
     }
     if (faulty_shelf_) heal_shelf();
@@ -56,7 +68,7 @@ class ConformanceRun {
     environment.commit_root = std::bind_front(&ConformanceRun::commit_root, this);
     store_ = options_.create_store(std::move(environment));
     disks_.set_state_listener([this] { store_->handle_disk_state_change(); });
-    const size_t late_shelf = random_() % kShelfCount;
+    const size_t late_shelf = random_() % bed_.get_shelf_count();
     const bool has_late_shelf = !faulty_shelf_ && draw_one_in(2);
     if (has_late_shelf) disks_.set_shelf_available(late_shelf, false);
     Task<Status> opening = store_->open(root_);
@@ -89,6 +101,7 @@ class ConformanceRun {
     run_random_events(checkpoint);
     start_read(model_.choose_range(random_));
     if (!faulty_shelf_ && draw_one_in(4)) inject_fault();
+    if (options_.changes_shelves && draw_one_in(8)) change_shelves();
     if (draw_one_in(8)) {
       run_random_events(checkpoint);
       checkpoint = {};
@@ -161,6 +174,46 @@ class ConformanceRun {
     wait_for_reads();
   }
 
+  // A shelf that was just added has no data that its replacement could degrade.
+  bool is_redundant() {
+    if (store_->get_usage().degraded_bytes != 0) return false;
+    return !options_.changes_shelves ||
+           std::ranges::count(store_->get_disk_manager().get_redundancy_status().disks(),
+                              proto::DISK_HEALTH_MISSING, &proto::DataDiskStatus::health) == 0;
+  }
+
+  void verify_contents_without_a_shelf() {
+    if (!is_redundant()) return;
+    const size_t shelf_index = random_() % bed_.get_shelf_count();
+    disks_.set_shelf_available(shelf_index, false);
+    verify_contents();
+    disks_.set_shelf_available(shelf_index, true);
+  }
+
+  // A change is refused while a shelf that it needs is down, or if the pool would be too small.
+  void change_shelves() {
+    DiskManager& manager = store_->get_disk_manager();
+    const size_t data_shelf_count = bed_.get_shelf_count() - kQuorumShelfCount;
+    if (data_shelf_count == 0 || (bed_.get_shelf_count() < kMaxShelfCount && draw_one_in(3))) {
+      std::ignore = manager.add_shelf(bed_.install_shelf());
+      return;
+    }
+    const size_t shelf_index = options_.has_device_faults
+                                   ? random_() % bed_.get_shelf_count()
+                                   : kQuorumShelfCount + (random_() % data_shelf_count);
+    std::ignore =
+        draw_one_in(2) ? manager.add_shelf(shelf_index) : manager.retire_shelf(shelf_index);
+  }
+
+  void grow_one_disk_per_shelf() {
+    for (size_t shelf_index = 0; shelf_index < bed_.get_shelf_count(); ++shelf_index) {
+      const std::vector<DiskAddress> shelf_disks = disks_.list_shelf_disks(shelf_index);
+      const DiskAddress disk = shelf_disks[random_() % shelf_disks.size()];
+      disks_.resize_disk(disk,
+                         disks_.get_disk_state(disk).size_bytes + (random_() % 512 * kBlockSize));
+    }
+  }
+
   void save_disk_images() {
     for (const DiskAddress disk : disks_.list_disks()) {
       old_images_[disk] = disks_.get_disk_image(disk);
@@ -168,9 +221,9 @@ class ConformanceRun {
   }
 
   void inject_fault() {
-    const size_t shelf_index = faulty_shelf_.emplace(random_() % kShelfCount);
+    const size_t shelf_index = faulty_shelf_.emplace(random_() % bed_.get_shelf_count());
     const std::vector<DiskAddress> shelf_disks = disks_.list_shelf_disks(shelf_index);
-    switch (random_() % 5) {
+    switch (random_() % (options_.has_device_faults ? 7 : 5)) {
       case 0:
         disks_.set_shelf_available(shelf_index, false);
         break;
@@ -184,16 +237,29 @@ class ConformanceRun {
         has_lost_writes_ = true;
         for (const DiskAddress disk : shelf_disks) disks_.roll_back_disk(disk, old_images_[disk]);
         break;
-      default:
+      case 4:
         disks_.get_options().write_failure_probability = 0.005;
+        break;
+      case 5:
+        disks_.get_options().is_block_unreadable =
+            [shelf_index, period = draw_one_in(4) ? 1 : 2 + (random_() % 30)](
+                DiskAddress disk, uint64_t block_index) {
+              return disk.shelf_index == shelf_index && block_index % period == 0;
+            };
+        break;
+      default:
+        disks_.get_options().added_latencies[shelf_disks[random_() % shelf_disks.size()]] =
+            std::chrono::milliseconds(20 + (random_() % 1500));
     }
   }
 
   void heal_shelf() {
     disks_.get_options().write_failure_probability = 0;
+    disks_.get_options().is_block_unreadable = nullptr;
+    disks_.get_options().added_latencies.clear();
     disks_.set_shelf_frozen(*faulty_shelf_, false);
     disks_.set_shelf_available(*faulty_shelf_, true);
-    const auto is_repaired = [this] { return store_->get_usage().degraded_bytes == 0; };
+    const auto is_repaired = [this] { return is_redundant(); };
     size_t checkpoint_count = 0;
     while (!has_failed() && (checkpoint_count == 0 || !is_repaired())) {
       ASSERT_TRUE(bed_.run_until([&] {

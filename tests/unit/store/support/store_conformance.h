@@ -9,6 +9,11 @@ struct StoreConformanceOptions {
   bool supports_clones = false;
   PoolConfig pool{.name = "pool", .capacity_bytes = 8 * kMiB, .data_disk_size_bytes = 12 * kMiB};
   size_t checkpoint_count = 100;
+  size_t encoder_count = 0;
+  size_t shelf_count = kQuorumShelfCount;  // When the pool is created.
+  bool changes_shelves = false;            // Adds and retires data shelves at any event.
+  // Adds read errors, stalls of single disks, growth of single disks and changes of quorum shelves.
+  bool has_device_faults = false;
 };
 
 // Compares a Store with a model under random batches, concurrent reads, crashes at any event,

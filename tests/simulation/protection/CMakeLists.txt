@@ -1,0 +1,1 @@
+pairstore_add_test(protection pairstore_simulated_cluster)

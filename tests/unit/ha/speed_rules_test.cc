@@ -1,0 +1,118 @@
+#include "ha/detection/speed_rules.h"
+
+#include <gmock/gmock.h>
+
+#include "base/types.h"
+
+namespace pairstore {
+namespace {
+
+proto::SpeedReport make_cpu_report(double probed_cores, double total_cores) {
+  proto::SpeedReport report;
+  report.mutable_cpu()->set_probed(probed_cores);
+  report.mutable_cpu()->set_total(total_cores);
+  return report;
+}
+
+proto::SpeedReport make_network_report(double used_mib, double probed_mib, double total_mib) {
+  proto::SpeedReport report;
+  report.mutable_send()->set_used(used_mib * kMiB);
+  report.mutable_send()->set_probed(probed_mib * kMiB);
+  report.mutable_send()->set_total(total_mib * kMiB);
+  return report;
+}
+
+TEST(SlowResourceTest, AFifthOfTheCpuIsSlow) {
+  EXPECT_EQ(
+      find_slow_resource(make_cpu_report(1, 1.2), make_cpu_report(0.1, 0.2), SpeedSuspicion::kNone),
+      "it gets 0.2 cores, and its partner 1.2");
+  EXPECT_EQ(
+      find_slow_resource(make_cpu_report(0.1, 0.2), make_cpu_report(1, 1.2), SpeedSuspicion::kNone),
+      "");
+}
+
+TEST(SlowResourceTest, AnOverloadedEqualMachineIsNotSlow) {
+  EXPECT_EQ(find_slow_resource(make_cpu_report(4, 4), make_cpu_report(1, 4), SpeedSuspicion::kNone),
+            "");
+}
+
+TEST(SlowResourceTest, FewerThreadsOnAnEquallyContendedMachineAreNotSlow) {
+  EXPECT_EQ(find_slow_resource(make_cpu_report(0.6, 4.6), make_cpu_report(0.6, 1.1),
+                               SpeedSuspicion::kNone),
+            "");
+}
+
+TEST(SlowResourceTest, ARecoveryNeedsMoreSpeedThanStayingInUse) {
+  const proto::SpeedReport own = make_cpu_report(4, 4);
+  EXPECT_EQ(find_slow_resource(own, make_cpu_report(1.5, 1.5), SpeedSuspicion::kNone), "");
+  EXPECT_NE(find_slow_resource(own, make_cpu_report(1.5, 1.5), SpeedSuspicion::kSlow), "");
+  EXPECT_EQ(find_slow_resource(own, make_cpu_report(2.5, 2.5), SpeedSuspicion::kSlow), "");
+}
+
+TEST(SlowResourceTest, ASlowLinkCountsOnlyOnceItIsFull) {
+  const proto::SpeedReport own = make_network_report(100, 400, 500);
+  EXPECT_EQ(find_slow_resource(own, make_network_report(95, 30, 100), SpeedSuspicion::kNone),
+            "it sends 100 MiB/s, and its partner 500");
+  const proto::SpeedReport idle_partner = make_network_report(1, 99, 100);
+  EXPECT_EQ(find_slow_resource(own, idle_partner, SpeedSuspicion::kNone), "");
+  EXPECT_NE(find_slow_resource(own, idle_partner, SpeedSuspicion::kSlow), "");
+}
+
+TEST(SlowResourceTest, AnIdlePartnerIsSlowIfItCannotCarryItsHalfTwice) {
+  const proto::SpeedReport partner = make_network_report(0, 100, 100);
+  EXPECT_NE(
+      find_slow_resource(make_network_report(150, 350, 500), partner, SpeedSuspicion::kUnready),
+      "");
+  EXPECT_EQ(
+      find_slow_resource(make_network_report(90, 410, 500), partner, SpeedSuspicion::kUnready), "");
+}
+
+// The figures are of two equal VMs, of which the second served both pools.
+TEST(SlowResourceTest, ALinkThatIsBusyInTheOtherDirectionIsNotSlow) {
+  const auto make_report = [](double sent_mib, double used_mib, double probed_mib,
+                              double total_mib) {
+    proto::SpeedReport report = make_network_report(used_mib, probed_mib, total_mib);
+    *report.mutable_receive() = report.send();
+    report.clear_send();
+    report.mutable_send()->set_used(sent_mib * kMiB);
+    return report;
+  };
+  const proto::SpeedReport idle = make_report(16, 104, 311, 411);
+  EXPECT_EQ(find_slow_resource(idle, make_report(183, 88, 69, 111), SpeedSuspicion::kNone), "");
+  EXPECT_EQ(find_slow_resource(idle, make_report(20, 88, 69, 111), SpeedSuspicion::kNone),
+            "it receives 111 MiB/s, and its partner 411");
+}
+
+TEST(SlowResourceTest, NeitherIsSlowIfEachLacksAnotherResource) {
+  proto::SpeedReport first = make_cpu_report(4, 4);
+  first.MergeFrom(make_network_report(95, 30, 100));
+  proto::SpeedReport second = make_cpu_report(0.5, 0.5);
+  second.MergeFrom(make_network_report(100, 400, 500));
+  EXPECT_EQ(find_slow_resource(first, second, SpeedSuspicion::kNone), "");
+  EXPECT_EQ(find_slow_resource(second, first, SpeedSuspicion::kNone), "");
+}
+
+// The survivor's load can leave the shelves too little bandwidth for the figure that it once had.
+TEST(SlowResourceTest, AGainOfHalfLeadsToAComparison) {
+  const proto::SpeedReport own = make_network_report(200, 310, 470);
+  const proto::SpeedReport partner = make_network_report(60, 40, 60);
+  EXPECT_FALSE(has_sped_up(own, partner, make_network_report(0, 80, 80)));
+  EXPECT_TRUE(has_sped_up(own, partner, make_network_report(0, 100, 100)));
+}
+
+TEST(SpeedRequestTest, AComparisonFollowsTheBusierControllerAndTheSmallerMachine) {
+  proto::SpeedReport own = make_network_report(1, 0, 0);
+  own.set_core_count(16);
+  proto::SpeedReport partner = make_network_report(100, 0, 0);
+  partner.set_core_count(8);
+  partner.mutable_cpu()->set_used(3);
+  const proto::SpeedReport request = make_comparison_request(own, partner, /*includes_cpu=*/true);
+  EXPECT_EQ(request.send().requested(), 500 * kMiB);
+  EXPECT_EQ(request.cpu().requested(), 8);
+  EXPECT_TRUE(is_speed_request_valid(request, 8));
+  EXPECT_FALSE(is_speed_request_valid(request, 7));
+  EXPECT_EQ(make_comparison_request(own, partner, /*includes_cpu=*/false).cpu().requested(), 0);
+}
+
+}  // namespace
+}  // namespace pairstore
