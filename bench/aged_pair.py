@@ -71,6 +71,8 @@ class AgedPair:
 class AgedTestbed(Testbed):
     pair: AgedPair
     kill_count: int
+    target_rate: int  # Requests per second of the target load.
+    peak_rate: int  # The same of the peak, in the rows that measure its latency or its pauses.
 
     def start_load(self, *volumes: str, **options: object) -> BenchProcess:
         """Use the kept data of volumes, by default of all the aged ones."""

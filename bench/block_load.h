@@ -79,12 +79,14 @@ class BlockLoad {
     return std::bind_front(&BlockLoad::handle_completion, this);
   }
 
-  // Fills the region, writes for duration and reads for duration, and prints each phase's requests
-  // per second. Waits for a line of standard input before each phase, so that several processes run
-  // it together. Returns false if the input ends or the output fails.
-  bool run_phases(LoadInitiator& initiator, Duration duration) {
+  // Fills the region, writes for duration and reads for duration, or with is_mixed sends three
+  // reads per write for duration. Prints each phase's requests per second. Waits for a line of
+  // standard input before each phase, so that several processes run it together. Returns false if
+  // the input ends or the output fails.
+  bool run_phases(LoadInitiator& initiator, Duration duration, bool is_mixed = false) {
     initiator_ = &initiator;
-    return std::ranges::all_of(std::array{Phase::kFill, Phase::kWrite, Phase::kRead},
+    return std::ranges::all_of(is_mixed ? std::vector{Phase::kFill, Phase::kMixed}
+                                        : std::vector{Phase::kFill, Phase::kWrite, Phase::kRead},
                                [&](Phase phase) {
                                  if (std::getchar() == EOF) return false;
                                  fmt::print("{:.0f}\n", run_phase(phase, duration));
@@ -96,7 +98,7 @@ class BlockLoad {
   static constexpr size_t kRandomDataSize = 16 * kMiB;
   static constexpr uint64_t kScatterMultiplier = 2'654'435'761;  // A prime permutes the blocks.
 
-  enum class Phase : uint8_t { kFill, kWrite, kRead };
+  enum class Phase : uint8_t { kFill, kWrite, kRead, kMixed };
 
   // Returns the requests per second.
   double run_phase(Phase phase, Duration duration) {
@@ -131,16 +133,16 @@ class BlockLoad {
     is_busy_[block] = true;
     ++submitted_count_;
     ++pending_count_;
-    if (phase_ != Phase::kRead)
-      data_offsets_[block] = random_() % (kRandomDataSize - request_size_);
-    initiator_->submit_command(
-        tag, (first_block_ + block) * (request_size_ / kSectorSize),
-        phase_ == Phase::kRead ? std::span<unsigned char>() : get_data(block));
+    const bool is_read = phase_ == Phase::kRead || (phase_ == Phase::kMixed && random_() % 4 != 0);
+    is_read_by_tag_[tag] = is_read;
+    if (!is_read) data_offsets_[block] = random_() % (kRandomDataSize - request_size_);
+    initiator_->submit_command(tag, (first_block_ + block) * (request_size_ / kSectorSize),
+                               is_read ? std::span<unsigned char>() : get_data(block));
   }
 
   void handle_completion(uint32_t tag, ByteSpan read_data) {
     const uint64_t block = blocks_by_tag_[tag];
-    PAIRSTORE_CHECK(phase_ != Phase::kRead ||
+    PAIRSTORE_CHECK(!is_read_by_tag_[tag] ||
                     view_as_text(read_data) == view_as_text(std::as_bytes(get_data(block))));
     is_busy_[block] = false;
     --pending_count_;
@@ -152,6 +154,7 @@ class BlockLoad {
   uint64_t first_block_;
   uint64_t block_count_;  // Of the region. A block has request_size_ bytes.
   std::vector<uint64_t> blocks_by_tag_;
+  std::vector<bool> is_read_by_tag_ = std::vector<bool>(blocks_by_tag_.size());
   std::mt19937_64 random_;
   std::vector<unsigned char> random_data_ = std::vector<unsigned char>(kRandomDataSize);
   std::vector<uint32_t> data_offsets_ = std::vector<uint32_t>(block_count_);

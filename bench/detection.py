@@ -21,7 +21,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 from command_line import check_paths, exit_on_failure, parse_positive_integer  # noqa: E402
 from faults.isolated_pair import (  # noqa: E402
     HOST, MACHINES, OTHER_HOST, OWNER, OWNER_WATCHDOG, PARTNER, IsolatedPair)
-from faults.network import Network  # noqa: E402
+from harness.network import Network  # noqa: E402
 from harness.bench_process import BenchProcess  # noqa: E402
 from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, Cluster, JsonObject  # noqa: E402
 from harness.waiting import wait_until  # noqa: E402

@@ -6,6 +6,7 @@ from typing import Callable
 from aged_pair import AgedTestbed, get_host_nqn
 from deployed_scenarios import get_cpu_figures
 from harness.bench_process import format_flags
+from harness.cluster import CONTROLLERS
 from harness.nvme_initiator import get_namespace_id, wait_for_path
 from testbed import Figures, run_load_phase
 
@@ -34,25 +35,34 @@ def make_native_scenario(operation: str, volume_count: int = 1, block_size: int 
     return measure_saturation
 
 
-def measure_nvme_saturation(testbed: AgedTestbed) -> Figures:
-    """One host writes and then reads. Each of its queues has a process and a part of the volume."""
-    cluster, volume = testbed.cluster, testbed.pair.volumes[0]
+def start_nvme_queues(testbed: AgedTestbed, volume: str, controller: str, queue_count: int,
+                      request_size: int, **options: object) -> list[subprocess.Popen[bytes]]:
+    """Connect the volume's host. Each of its queues gets a process and a part of the volume."""
+    cluster = testbed.cluster
     program = testbed.pair.load_cluster.binary.with_name("nvme_queue_load")
     assert program.exists(), f"{program} is missing; run `ninja -C build nvme_queue_load`"
-    subsystem = cluster.run_json("nvme", "list")["subsystems"][0]
-    path = wait_for_path(subsystem["addresses"][0], subsystem["nqn"], get_host_nqn(volume),
-                         queue_count=CONNECTIONS_PER_VOLUME)
+    pool_name = cluster.run_json("volume", "show", volume)["pool"]
+    [subsystem] = [subsystem for subsystem in cluster.run_json("nvme", "list")["subsystems"]
+                   if subsystem["pool"] == pool_name]
+    path = wait_for_path(subsystem["addresses"][CONTROLLERS.index(controller)], subsystem["nqn"],
+                         get_host_nqn(volume), queue_count=queue_count)
     testbed.cleanup.callback(path.disconnect)
     flags = format_flags({
         "namespace_id": get_namespace_id(cluster, volume), "depth": QUEUE_DEPTH,
-        "region_blocks": testbed.pair.volume_size_bytes // SMALL_BLOCK_SIZE // len(path.io_queues),
-        "seconds": testbed.duration_seconds})
-    processes = [
+        "region_blocks": testbed.pair.volume_size_bytes // request_size // len(path.io_queues),
+        "request_size": request_size, "seconds": testbed.duration_seconds, **options})
+    return [
         testbed.cleanup.enter_context(subprocess.Popen(
             [program, *flags, f"--socket={queue.socket.fileno()}", f"--region-index={index}"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
             pass_fds=[queue.socket.fileno()]))
         for index, queue in enumerate(path.io_queues)]
+
+
+def measure_nvme_saturation(testbed: AgedTestbed) -> Figures:
+    """One host writes and then reads."""
+    processes = start_nvme_queues(testbed, testbed.pair.volumes[0], "pair0-a",
+                                  CONNECTIONS_PER_VOLUME, SMALL_BLOCK_SIZE)
     run_load_phase(processes)  # Fills the volume, so that every read is verified.
     figures: Figures = {}
     for operation in ("write", "read"):

@@ -89,7 +89,7 @@ for step in "$@"; do
 done
 
 scripts/build.sh
-build_tree build mirror_roofline nvme_queue_load
+build_tree build deployed_roofline mirror_roofline nvme_queue_load
 install_packages bench bench/packages.txt
 mkdir -p "$RESULT_DIRECTORY"
 for step in "$@"; do

@@ -1,285 +1,184 @@
 #!/usr/bin/python3
-"""Measure a cluster on several machines. docs/cluster.md describes the steps."""
+"""Measure a cluster with every node on its own machine. docs/cluster.md describes the steps."""
 
 import argparse
-import collections
-import contextlib
+import dataclasses
 import json
 import statistics
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
-from operator import itemgetter
 from pathlib import Path
-from typing import Iterator
+from typing import Callable
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness.bench_process import BenchProcess  # noqa: E402
-from harness.cluster import Cluster, JsonObject  # noqa: E402
+from command_line import exit_on_failure, parse_positive_integer  # noqa: E402
+from control_plane import CONCURRENT_REQUEST_COUNT, SAMPLE_COUNT, measure_seconds  # noqa: E402
+from harness.cluster import Cluster  # noqa: E402
+from scale_out_load import SCENARIOS, restore_cluster, run_scenario  # noqa: E402
+from scale_out_machine import PLAN_FILE_NAME, Machine, list_machine_names  # noqa: E402
+from scale_out_report import print_report  # noqa: E402
 
-PLAN_FILE_NAME = "machines.json"
-TIMELINE_INTERVAL_SECONDS = 0.25
-
-# A pair's machines in the order of `config generate --pair`, each with its nodes' name suffixes.
-NODE_SUFFIXES = (("a", "a-watchdog"), ("b", "b-watchdog"), ("shelf0",), ("shelf1",), ("shelf2",))
-MACHINES_PER_PAIR = {"colocated": 1, "separate": len(NODE_SUFFIXES)}
-
-# By fault: the `dev` commands that start and end it, and the name suffixes of their nodes.
-FAULTS = {
-    "kill": ("kill", "start", ["a"]),
-    "hang": ("pause", "resume", ["a"]),
-    "silent-node": ("pause", "resume", ["a-watchdog", "a"]),
-    "takeover": (None, None, ["a"]),
-    "kill-shelf": ("kill", "start", ["shelf0"]),
-    "freeze-shelf": ("pause", "resume", ["shelf0"]),
-}
+POOL_FILL_RATIO = 0.7
+IDLE_VOLUME_SIZE = "300G"
 
 
-def read_plan(cluster: Cluster) -> JsonObject:
-    return dict(json.loads((cluster.directory / PLAN_FILE_NAME).read_text()))
-
-
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
-
-
-def generate_files(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Create DIRECTORY for all machines. Other options go to `pairstore config generate`."""
-    addresses = arguments.machines
-    machines_per_pair = MACHINES_PER_PAIR[arguments.layout]
-    first_load_machine = 1 + arguments.pairs * machines_per_pair
-    if len(addresses) <= first_load_machine:
-        raise SystemExit(f"this layout needs at least {first_load_machine + 1} --machines")
-    nodes = [["manager", "etcd"]] + [[] for _ in addresses[1:]]
-    options = ["--manager", addresses[0], "--data-directory", arguments.data_directory]
+def generate_files(arguments: argparse.Namespace) -> None:
+    """Create the directory for all machines. Other options go to `pairstore config generate`."""
+    names = list_machine_names(arguments.pairs, arguments.shelves)
+    if len(arguments.machines) != len(names):
+        raise SystemExit(f"--machines has {len(arguments.machines)} addresses, but --pairs "
+                         f"{arguments.pairs} and --shelves {arguments.shelves} need {len(names)}")
+    addresses = dict(zip(names, arguments.machines))
+    options = ["--manager", addresses["manager"], "--pool-size", f"{arguments.pool_mib}M",
+               "--data-directory", "."]
     for index in range(arguments.pairs):
-        machines = [1 + index * machines_per_pair + offset % machines_per_pair
-                    for offset in range(len(NODE_SUFFIXES))]
-        options += ["--pair", ",".join(addresses[machine] for machine in machines)]
-        for machine, suffixes in zip(machines, NODE_SUFFIXES):
-            nodes[machine] += [f"pair{index}-{suffix}" for suffix in suffixes]
-    cluster.run("config", "generate", cluster.directory, "--allow-shared-machines", *options,
-                *arguments.other_options)
+        options += ["--pair", ",".join(
+            address for name, address in addresses.items()
+            if name.startswith(f"pair{index}-") and not name.endswith("-load"))]
+    cluster = Cluster(arguments.directory.resolve(), binary=arguments.binary)
+    cluster.run("config", "generate", cluster.directory, *options, *arguments.other_options)
     (cluster.directory / PLAN_FILE_NAME).write_text(json.dumps({
-        "layout": arguments.layout, "pair_count": arguments.pairs, "nodes": nodes,
-        "addresses": addresses, "load_machines": list(range(first_load_machine, len(addresses)))}))
+        "addresses": addresses, "interface": arguments.interface,
+        "barrier_port": arguments.barrier_port, "hosts_per_pool": arguments.hosts_per_pool,
+        "volume_mib": int(POOL_FILL_RATIO * arguments.pool_mib / arguments.hosts_per_pool)}))
 
 
-def list_flows(plan: JsonObject) -> Iterator[tuple[str, int, int]]:
-    """Yield the role, sender and receiver of TCP flows that resemble the traffic of writes."""
-    machines = {node: machine for machine, nodes in enumerate(plan["nodes"]) for node in nodes}
-    controllers = [f"pair{index}-{side}" for index in range(plan["pair_count"]) for side in "ab"]
-    senders = sorted(plan["load_machines"] * 4)
-    for index, sender in enumerate(senders):
-        yield "hosts", sender, machines[controllers[index * len(controllers) // len(senders)]]
+def list_flows(machine: Machine) -> list[tuple[str, str, int]]:
+    """Return the sender, the receiver and a port index of flows like those of writes."""
+    controllers = machine.list_machines("controller")
+    flows = []
     for index, controller in enumerate(controllers):
-        # The partner gets every byte, and each shelf half as many.
-        shelves = [f"pair{index // 2}-shelf{shelf_index}" for shelf_index in range(3)]
-        for receiver in [controllers[index ^ 1]] * 2 + shelves:
-            if machines[receiver] != machines[controller]:
-                yield "controllers", machines[controller], machines[receiver]
+        flows += [(f"{controller}-load", controller, 0), (controller, controllers[index ^ 1], 1)]
+        flows += [(controller, shelf, index % 2) for shelf in machine.list_machines("shelf")
+                  if shelf.startswith(controller[:-1])]
+    return flows
 
 
-def measure_network(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Saturate all links of the layout with iperf3, and print this machine's sending rates."""
-    plan = read_plan(cluster)
-    flows = dict(enumerate(list_flows(plan), arguments.base_port))
-
-    def send_flow(port: int) -> str:
-        role, _, receiver = flows[port]
-        output = subprocess.check_output(
-            ["iperf3", "--client", plan["addresses"][receiver], f"--port={port}", "--json",
-             "--congestion=reno", f"--time={arguments.seconds}"])
-        result = json.loads(output)
+def measure_network(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Saturate all links at once with iperf3."""
+    def send_flow(receiver: str, port: int) -> float:
+        result = json.loads(subprocess.check_output([
+            "iperf3", "--client", machine.addresses[receiver], f"--port={port}", "--json",
+            f"--time={arguments.seconds}"]))
         if "error" in result:
-            raise SystemExit(f"iperf3 to machine {receiver} failed: {result['error']}; run this "
-                             "step on every machine before --start-time")
-        rate = result["end"]["sum_received"]["bits_per_second"] / 8e6
-        return json.dumps({"sender": role, "receiver": receiver, "megabytes_per_second": rate})
+            raise SystemExit(f"iperf3 from {machine.name} to {receiver} failed: {result['error']}")
+        return float(result["end"]["sum_received"]["bits_per_second"] / 8)
 
-    for port, (_, _, receiver) in flows.items():
-        if receiver == arguments.machine:
+    ports = {}
+    for sender, receiver, port_index in list_flows(machine):
+        port = machine.plan["barrier_port"] + 1 + port_index
+        if receiver == machine.name:
             subprocess.check_call(["iperf3", "--server", "--one-off", "--daemon", f"--port={port}"])
-    sleep_until(arguments.start_time)
-    ports = [port for port, (_, sender, _) in flows.items() if sender == arguments.machine]
-    with ThreadPoolExecutor(len(flows)) as executor:
-        for line in executor.map(send_flow, ports):
-            print(line)
+        if sender == machine.name:
+            ports[receiver] = port
+    machine.wait_for_all_machines()  # Lets the daemons start to listen.
+    start_time = machine.wait_for_all_machines()
+    with ThreadPoolExecutor(len(ports) + 1) as executor:
+        rates = dict(zip(ports, executor.map(send_flow, ports, ports.values())))
+    machine.write_result("network", start_time, {"bytes_per_second": rates})
 
 
-def start_nodes(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Start this machine's nodes, if any. `pairstore dev down DIRECTORY` stops them."""
-    if nodes := read_plan(cluster)["nodes"][arguments.machine]:
-        cluster.run_dev("start", *nodes)
+def start_nodes(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Start this machine's nodes. `pairstore dev down DIRECTORY` stops them."""
+    (machine.cluster.directory / "log").mkdir(exist_ok=True)
+    if nodes := machine.list_nodes():
+        machine.cluster.run_dev("start", *nodes)
 
 
-def create_volumes(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """On one machine: create the pools, and one volume for each host."""
-    cluster.run("pool", "create", *(pool["name"] for pool in cluster.get_pools()))
-    pools = cluster.wait_for_pools(state="online", takeover_possible=True)
+def create_objects(machine: Machine, volumes_per_pool: int) -> dict[str, float]:
+    """Create the pools, volumes and hosts, and return the seconds that each command took."""
+    cluster, controllers = machine.cluster, machine.list_machines("controller")
+    hosts_per_pool = machine.plan["hosts_per_pool"]
+
+    def create_pools() -> None:
+        cluster.run("pool", "create", *dict.fromkeys(name[:-2] for name in controllers))
+        restore_cluster(machine)
 
     def create_volume(index: int) -> None:
-        pool = pools[index % len(pools)]
-        cluster.create_volume(f"host{index}", arguments.size, pool["name"])
+        number, controller = index // len(controllers), controllers[index % len(controllers)]
+        size = f"{machine.plan['volume_mib']}M" if number < hosts_per_pool else IDLE_VOLUME_SIZE
+        cluster.create_volume(f"{controller}-v{number}", size, controller)
 
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(create_volume, range(arguments.hosts_per_pool * len(pools))))
+    def create_host(index: int) -> None:
+        cluster.run("host", "create", f"host{index}",
+                    "--output", cluster.directory / "log" / f"host{index}.toml")
 
+    def measure_creation(create: Callable[[int], None], count: int) -> float:
+        with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as executor:
+            return measure_seconds(lambda: list(executor.map(create, range(count))))
 
-def run_load(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Run this machine's share of the hosts, if any, and print a report."""
-    plan = read_plan(cluster)
-    machines = plan["load_machines"]
-    if arguments.machine not in machines:
-        return
-    volumes = sorted(cluster.run_json("volume", "list")["volumes"], key=itemgetter("pool"))
-    names = [volume["name"] for index, volume in enumerate(volumes)
-             if machines[index * len(machines) // len(volumes)] == arguments.machine]
-    if not names:
-        raise SystemExit(f"{len(volumes)} volumes are too few; raise --hosts-per-pool")
-    rate = arguments.rate_per_pair * plan["pair_count"] * len(names) / len(volumes)
-    (cluster.directory / "log").mkdir(exist_ok=True)
-    sleep_until(arguments.start_time)
-    with BenchProcess(cluster, *names, hosts=len(names), rate=rate, skewed=True, overwrite=True,
-                      read_fraction=arguments.read_fraction, duration="24h",
-                      threads=arguments.threads, interval=f"{TIMELINE_INTERVAL_SECONDS}s") as load:
-        start_time = time.time()
-        time.sleep(arguments.seconds)
-        print(json.dumps(load.stop() | {"start_time": start_time}))
+    volume_count = max(volumes_per_pool, hosts_per_pool) * len(controllers)
+    host_count = hosts_per_pool * len(controllers)
+    return {
+        f"create {len(controllers)} pools": measure_seconds(create_pools),
+        f"create {volume_count} volumes": measure_creation(create_volume, volume_count),
+        f"register {host_count} hosts": measure_creation(create_host, host_count),
+        "register a further host": statistics.median(
+            measure_seconds(lambda: create_host(host_count + index))
+            for index in range(SAMPLE_COUNT)),
+        **{command: measure_seconds(lambda: cluster.run(*command.split()))
+           for command in ("status", "volume list")}}
 
 
-@contextlib.contextmanager
-def report_event(name: str) -> Iterator[None]:
-    start_time = time.time()
-    yield
-    print(json.dumps({"event": name, "start_time": start_time, "end_time": time.time()}))
+def prepare_cluster(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Create the pools, volumes and hosts, and fill the volumes that get load."""
+    start_time = machine.wait_for_all_machines()
+    if machine.role == "manager":
+        machine.write_result("prepare", start_time,
+                             {"seconds": create_objects(machine, arguments.volumes_per_pool)})
+    machine.wait_for_all_machines()
+    if machine.role == "load":  # A load with reads fills its volumes first.
+        machine.cluster.run("bench", *machine.list_volumes(machine.name.removesuffix("-load")),
+                            "--overwrite", "--read-fraction=1", "--duration=100ms")
 
 
-def inject_fault(cluster: Cluster, pair: str, fault: str, outage_seconds: float) -> None:
-    start_command, end_command, suffixes = FAULTS[fault]
-    nodes = [f"{pair}-{suffix}" for suffix in suffixes]
-    with report_event(fault):
-        if start_command:
-            cluster.run_dev(start_command, *nodes)
-        else:
-            cluster.run("takeover", *nodes)
-        time.sleep(outage_seconds)
-    with report_event(f"recovery from {fault}"):
-        if end_command:
-            cluster.run_dev(end_command, *nodes)
-        if "a" in suffixes:
-            cluster.run("giveback", f"{pair}-a")
-        for home_owner in (f"{pair}-a", f"{pair}-b"):
-            cluster.wait_for_pools(home_owner, takeover_possible=True)
-
-
-def inject_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Inject and repair those faults that concern this machine's nodes, and print their times."""
-    nodes = read_plan(cluster)["nodes"][arguments.machine]
-    for index, fault in enumerate(arguments.faults):
-        for pair in (f"pair{pair_index}" for pair_index in range(arguments.pairs)):
-            _, _, suffixes = FAULTS[fault]
-            if f"{pair}-{suffixes[0]}" in nodes:
-                sleep_until(arguments.start_time + index * arguments.period_seconds)
-                inject_fault(cluster, pair, fault, arguments.outage_seconds)
-
-
-def find_event_pauses(events: list[JsonObject], reports: list[JsonObject]) -> JsonObject:
-    """Return, by event name, the longest pause of any host during each such event."""
-    intervals = [(report["start_time"] + interval["start_seconds"], interval["longest_pause_ms"])
-                 for report in reports for interval in report["timeline"]]
-    pauses = collections.defaultdict(list)
-    for event in events:
-        pauses[event["event"]].append(max(
-            (pause for start_time, pause in intervals
-             if event["start_time"] - TIMELINE_INTERVAL_SECONDS < start_time < event["end_time"]),
-            default=None))
-    return pauses
-
-
-def compute_write_rate(reports: list[JsonObject]) -> float:
-    """Return the total writes per second of the period in which all load machines ran."""
-    start_time = max(report["start_time"] for report in reports)
-    end_time = min(report["start_time"] + report["duration_seconds"] for report in reports)
-    if end_time - start_time < 1:
-        raise SystemExit("the loads did not overlap; give them the same --start-time")
-    mean_counts = (
-        statistics.fmean(
-            interval["write_count"] for interval in report["timeline"][:-1]
-            if start_time <= report["start_time"] + interval["start_seconds"] < end_time)
-        for report in reports)
-    return sum(mean_counts) / TIMELINE_INTERVAL_SECONDS
-
-
-def merge_reports(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Combine the outputs of the network, load and faults steps of all machines."""
-    plan = read_plan(cluster)
-    records = [json.loads(line) for path in arguments.reports
-               for line in path.read_text().splitlines()]
-    events = [record for record in records if "event" in record]
-    reports = [record for record in records if "write" in record]
-    network_rates: dict[str, float] = collections.defaultdict(float)
-    for flow in (record for record in records if "sender" in record):
-        network_rates[flow["sender"]] += flow["megabytes_per_second"]
-    if len(reports) != len(plan["load_machines"]):
-        raise SystemExit(f"expected {len(plan['load_machines'])} reports, got {len(reports)}")
-    rate = compute_write_rate(reports)
-    start_times = [report["start_time"] for report in reports]
-    summed_keys = ("offered_per_second", "host_count", "error_count", "mismatch_count")
-    print(json.dumps({
-        "layout": plan["layout"],
-        "pair_count": plan["pair_count"],
-        "writes_per_second": rate,
-        "writes_per_second_per_pair": rate / plan["pair_count"],
-        "network_megabytes_per_second_by_sender": network_rates,
-        **{key: sum(report[key] for report in reports) for key in summed_keys},
-        "start_spread_seconds": max(start_times) - min(start_times),
-        "median_machine_p99_us": statistics.median(report["write"]["p99_us"] for report in reports),
-        "worst_machine_p99_us": max(report["write"]["p99_us"] for report in reports),
-        "longest_pause_ms": max(report["longest_pause_ms"] for report in reports),
-        "longest_pause_ms_by_event": find_event_pauses(events, reports),
-        "longest_pause_ms_by_host": {volume["name"]: volume["longest_pause_ms"]
-                                     for report in reports for volume in report["volumes"]},
-    }, indent=2))
+def run_scenarios(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Run the hosts, inject the faults, and sample the machine's counters."""
+    for name in arguments.scenarios:
+        scenario = SCENARIOS[name]
+        if arguments.seconds:
+            factor = arguments.seconds / scenario.duration
+            scenario = dataclasses.replace(
+                scenario, duration=arguments.seconds,
+                fault_start=int(factor * scenario.fault_start),
+                fault_end=int(factor * scenario.fault_end))
+        run_scenario(machine, name, scenario)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     subparsers = parser.add_subparsers(required=True, dest="step")
     steps = {"generate": generate_files, "network": measure_network, "start": start_nodes,
-             "prepare": create_volumes, "load": run_load, "faults": inject_faults,
-             "merge": merge_reports}
+             "prepare": prepare_cluster, "load": run_scenarios}
     for name, function in steps.items():
         step = subparsers.add_parser(name, help=function.__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
         step.add_argument("directory", type=Path, help="holds the cluster file")
         step.add_argument("--binary", type=Path, default=Cluster.binary, help="pairstore program")
         step.set_defaults(function=function)
-    generate, network, start, prepare, load, faults, merge = subparsers.choices.values()
+        if name != "generate":
+            step.add_argument("--machine", type=int, required=True, help="index in --machines")
+            step.add_argument("--output", type=Path, default=Path("results"), help="a directory")
+    generate, network, _, prepare, load = subparsers.choices.values()
 
-    generate.add_argument("--layout", choices=MACHINES_PER_PAIR, required=True)
-    generate.add_argument("--pairs", type=int, required=True)
-    generate.add_argument("--machines", nargs="+", required=True, help="IP addresses; may repeat")
-    generate.add_argument("--data-directory", default=".", help="absolute, or within directory")
-    network.add_argument("--base-port", type=int, default=8000, help="each flow uses one port")
-    network.add_argument("--seconds", type=int, default=10, help="length of the measurement")
-    prepare.add_argument("--hosts-per-pool", type=int, default=30, help="each has one volume")
-    prepare.add_argument("--size", default="16M", help="of each volume")
-    for step in (network, start, load, faults):
-        step.add_argument("--machine", type=int, required=True, help="index in --machines")
-    for step in (network, load, faults):
-        step.add_argument("--start-time", type=float, default=0, help="Unix time to wait for")
-    load.add_argument("--rate-per-pair", type=int, default=30000, help="per second; 0 is no limit")
-    load.add_argument("--read-fraction", type=float, default=0, help="above 0, fills volumes first")
-    load.add_argument("--seconds", type=int, default=60, help="length of the load")
-    load.add_argument("--threads", type=int, default=2, help="of the load generator")
-    faults.add_argument("--pairs", type=int, default=10, help="number of pairs with a fault")
-    faults.add_argument("--faults", nargs="+", choices=FAULTS, default=["kill", "hang"])
-    faults.add_argument("--period-seconds", type=float, default=15, help="from fault to fault")
-    faults.add_argument("--outage-seconds", type=float, default=5, help="of each fault")
-    merge.add_argument("reports", type=Path, nargs="+", help="outputs of the other steps")
+    count = parse_positive_integer
+    generate.add_argument("--pairs", type=count, required=True)
+    generate.add_argument("--shelves", type=count, default=3, help="of each pair")
+    generate.add_argument("--machines", nargs="+", required=True, help="addresses")
+    generate.add_argument("--interface", default="eth0", help="has these addresses")
+    generate.add_argument("--pool-mib", type=count, default=1024, help="capacity of each pool")
+    generate.add_argument("--hosts-per-pool", type=count, default=30, help="each has one volume")
+    generate.add_argument("--barrier-port", type=count, default=7000,
+                          help="iperf3 uses the next two")
+    network.add_argument("--seconds", type=count, default=8, help="length of the measurement")
+    prepare.add_argument("--volumes-per-pool", type=count, default=113, help="idle ones included")
+    load.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    load.add_argument("--seconds", type=count, help="scales each scenario to this length")
+    report = subparsers.add_parser("report", help="Print the table.")
+    report.add_argument("directory", type=Path, help="holds every machine's --output directory")
+    report.add_argument("--timelines", action="store_true", help="add each pair's write rates")
     arguments, other_options = parser.parse_known_args()
     if other_options and arguments.step != "generate":
         parser.error(f"unrecognized arguments: {' '.join(other_options)}")
@@ -287,6 +186,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def main() -> None:
+    arguments = parse_arguments()
+    with exit_on_failure():
+        if arguments.step == "report":
+            print_report(arguments.directory, arguments.timelines)
+        elif arguments.step == "generate":
+            generate_files(arguments)
+        else:
+            cluster = Cluster(arguments.directory.resolve(), binary=arguments.binary)
+            arguments.function(Machine(cluster, arguments.machine, arguments.output), arguments)
+
+
 if __name__ == "__main__":
-    parsed = parse_arguments()
-    parsed.function(Cluster(parsed.directory.resolve(), binary=parsed.binary), parsed)
+    main()

@@ -15,6 +15,7 @@ from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
 from harness.ports import reserve_ports
 from harness.redundancy import wait_for_redundancy
 from harness.waiting import wait_until
+from thread_meter import start_thread_meter
 
 Figures = dict[str, float]  # The key names the figure and its unit.
 
@@ -51,8 +52,10 @@ class Testbed:
                   for node in sorted(self.running_nodes - set(WATCHDOGS))}
         meters["generator"] = start_cpu_meter([load.process.pid])
         get_server_cores = self.start_server_cpu_meter()
+        get_thread_cores = start_thread_meter(
+            {node: self.cluster.get_process_id(node) for node in meters if node != "generator"})
         time.sleep(self.duration_seconds)
-        return {"server_cores": get_server_cores(),
+        return {"server_cores": get_server_cores(), "thread_cores": get_thread_cores(),
                 "process_cores": {name: get_cores() for name, get_cores in meters.items()}}
 
     def measure_load(self, *volumes: str, **options: object) -> JsonObject:

@@ -25,7 +25,7 @@ def measure_move(cluster: Cluster, size: str, load: dict[str, object]) -> str:
         move = cluster.run_json("volume", "move", "data", "--to", "pair1")
         seconds = time.monotonic() - start_time
         report = bench.stop()
-    cluster.run("volume", "delete", "data")
+    cluster.run("volume", "delete", "data", "--purge")
     mebibytes = move["copied_bytes"] / 2**20
     return (
         f"{mebibytes:.0f} MiB in {seconds:.1f} s ({mebibytes / seconds:.0f} MiB/s), "

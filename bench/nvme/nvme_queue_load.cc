@@ -10,8 +10,12 @@ namespace {
 
 class QueueInitiator final : public LoadInitiator {
  public:
-  QueueInitiator(int socket, uint32_t namespace_id, CompletionCallback on_complete)
-      : socket_(socket), namespace_id_(namespace_id), on_complete_(std::move(on_complete)) {}
+  QueueInitiator(int socket, uint32_t namespace_id, uint32_t request_size,
+                 CompletionCallback on_complete)
+      : socket_(socket),
+        namespace_id_(namespace_id),
+        request_size_(request_size),
+        on_complete_(std::move(on_complete)) {}
 
   void submit_command(uint32_t tag, uint32_t sector, std::span<unsigned char> data) override {
     constexpr uint8_t kHeaderSize = sizeof(CommonHeader) + sizeof(Command);
@@ -24,10 +28,10 @@ class QueueInitiator final : public LoadInitiator {
                           .flags = kSglFlag,
                           .id = static_cast<uint16_t>(tag),
                           .namespace_id = namespace_id_,
-                          .data_length = kBlockSize,
+                          .data_length = request_size_,
                           .sgl_type = data.empty() ? kTransportSgl : kInCapsuleSgl,
                           .dword10 = sector,
-                          .dword12 = kSectorsPerBlock - 1};
+                          .dword12 = static_cast<uint32_t>(request_size_ / kSectorSize) - 1};
     socket_.queue_bytes(view_struct_bytes(header));
     socket_.queue_bytes(view_struct_bytes(command));
     socket_.queue_bytes(std::as_bytes(data));
@@ -36,7 +40,7 @@ class QueueInitiator final : public LoadInitiator {
 
   void exchange_pdus() override {
     socket_.exchange_bytes([this](ByteSpan& input) {
-      while (const auto pdu = consume_pdu(input, 0, kBlockSize).value()) handle_pdu(*pdu);
+      while (const auto pdu = consume_pdu(input, 0, request_size_).value()) handle_pdu(*pdu);
     });
   }
 
@@ -55,6 +59,7 @@ class QueueInitiator final : public LoadInitiator {
 
   BatchingSocket socket_;
   uint32_t namespace_id_;
+  uint32_t request_size_;
   CompletionCallback on_complete_;
   std::array<Bytes, kMaxQueueSize> read_data_;  // By command ID.
 };
@@ -69,7 +74,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   uint64_t region_block_count = 0;
   uint32_t depth = 0;
   int64_t seconds = 0;
-  CLI::App app("Sends skewed 4 KiB requests on a connected NVMe/TCP I/O queue");
+  uint32_t request_size = pairstore::kBlockSize;
+  bool is_mixed = false;
+  CLI::App app("Sends skewed requests on a connected NVMe/TCP I/O queue");
+  app.add_option("--request-size", request_size)->check(CLI::IsMember({4096, 8192}));
+  app.add_flag("--mixed", is_mixed, "One phase with three reads per write follows the fill");
   app.option_defaults()->required();
   app.add_option("--socket", socket, "An inherited file descriptor");
   app.add_option("--namespace-id", namespace_id);
@@ -79,7 +88,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--depth", depth)->check(CLI::Range(1, pairstore::nvme::kMaxQueueSize - 1));
   app.add_option("--seconds", seconds, "Of each phase");
   CLI11_PARSE(app, argc, argv);
-  pairstore::BlockLoad load(region_index, region_block_count, depth, pairstore::kBlockSize);
-  pairstore::nvme::QueueInitiator initiator(socket, namespace_id, load.make_callback());
-  return load.run_phases(initiator, std::chrono::seconds(seconds)) ? 0 : 1;
+  pairstore::BlockLoad load(region_index, region_block_count, depth, request_size);
+  pairstore::nvme::QueueInitiator initiator(socket, namespace_id, request_size,
+                                            load.make_callback());
+  return load.run_phases(initiator, std::chrono::seconds(seconds), is_mixed) ? 0 : 1;
 }

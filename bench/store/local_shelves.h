@@ -27,11 +27,11 @@ class ShelfThread {
   std::jthread thread_;
 };
 
-// Three shelves on loopback TCP, reserved as a controller does. Counts the I/O.
+// The shelves on loopback TCP, reserved as a controller does. Counts the I/O.
 class LocalShelves final : public DiskArray {
  public:
   LocalShelves(UringRuntime& runtime, const PoolLocator& pool)
-      : threads_{{{pool, 0}, {pool, 1}, {pool, 2}}},
+      : threads_(start_threads(pool)),
         clients_(connect_to_shelves(runtime, pool, std::nullopt)),
         reservation_(
             clients_, make_reservation(),
@@ -39,12 +39,13 @@ class LocalShelves final : public DiskArray {
              .on_conflict =
                  [](const Error& error) { get_value_or_exit<void>(std::unexpected(error)); }}) {
     reservation_.reserve_shelves();
-    for (size_t index = 0; index < kShelfCount; ++index) {
+    for (size_t index = 0; index < pool.get_shelf_count(); ++index) {
       runtime.run_until([&] { return reservation_.get_shelf_state(index).has_value(); });
       reservation_.grant_vote(index);
     }
   }
 
+  [[nodiscard]] ShelfReservation& get_reservation() { return reservation_; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
 
@@ -70,6 +71,13 @@ class LocalShelves final : public DiskArray {
   }
 
  private:
+  static std::deque<ShelfThread> start_threads(const PoolLocator& pool) {
+    std::deque<ShelfThread> threads;
+    for (size_t index = 0; index < pool.get_shelf_count(); ++index)
+      threads.emplace_back(pool, index);
+    return threads;
+  }
+
   static proto::Reservation make_reservation() {
     proto::Reservation reservation;
     reservation.set_holder("store_drain");
@@ -77,7 +85,7 @@ class LocalShelves final : public DiskArray {
     return reservation;
   }
 
-  std::array<ShelfThread, kShelfCount> threads_;
+  std::deque<ShelfThread> threads_;
   ShelfClients clients_;
   ShelfReservation reservation_;
   uint64_t written_bytes_ = 0;

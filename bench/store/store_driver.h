@@ -4,7 +4,7 @@
 #include "cli/bench/fast_random.h"
 #include "cli/bench/latency_histogram.h"
 #include "runtime/linux/uring_runtime.h"
-#include "store/store.h"
+#include "store/worker/store_proxy.h"
 
 namespace pairstore {
 
@@ -20,40 +20,43 @@ T get_value_or_exit(Result<T> result) {
 
 Duration get_thread_cpu_time();
 
+// Drives a StoreProxy with its worker and encoder threads, from the caller's event loop.
 class StoreDriver {
  public:
-  static constexpr uint64_t kBatchBlocks = 8192;
   static constexpr VolumeId kVolumeCount = 8;
 
-  static ClusterConfig make_cluster_config(uint64_t capacity_bytes);
+  struct Options {
+    uint64_t block_count = 0;   // The blocks to write to, divided evenly among the volumes.
+    uint64_t batch_blocks = 0;  // Before overwrites within a batch are removed.
+    uint64_t blocks_per_write = 1;
+    size_t encoder_count = 0;
+    bool is_skewed = false;
+  };
 
-  // The driver writes to block_count blocks, which are divided evenly among the volumes.
-  StoreDriver(UringRuntime& runtime, DiskArray& disks, const ClusterConfig& cluster,
-              uint64_t block_count);
+  static ClusterConfig make_cluster_config(uint64_t capacity_bytes, uint64_t batch_blocks,
+                                           size_t shelf_count);
 
-  // Opens the last root in a new store, and returns the time that this takes. The previous store
-  // stays allocated: as in a takeover, the new one must not pay for the freeing of its memory.
-  Duration reopen_store();
-  void destroy_previous_store() { previous_store_.reset(); }
+  StoreDriver(UringRuntime& runtime, ShelfReservation& reservation, const ClusterConfig& cluster,
+              Options options);
+
   void write_sequentially();
-  // Commits one batch of kBatchBlocks random writes, and returns the count of distinct blocks.
-  uint64_t write_random_batch(bool is_skewed);
-  void commit_batch(const CheckpointBatch& batch);
-  // Commits empty batches while the store requests them.
-  void finish_background_work();
+  // Commits one batch of random writes, and returns the count of distinct blocks.
+  uint64_t write_random_batch();
   // Returns the stamp in the block's first word.
   Task<uint64_t> read_stamp(uint64_t block_number);
 
-  // Makes the driver record the stamp that each block was last written with.
-  void enable_stamp_recording() { stamps_.resize(block_count_); }
+  // Returns the stamp that the block was last written with.
   [[nodiscard]] uint64_t get_recorded_stamp(uint64_t block_number) const {
-    return stamps_[block_number];
+    return ring_[ring_indexes_[block_number] * (kBlockSize / sizeof(uint64_t))];
   }
-  // Returns the CPU times of the event loop iterations in checkpoints since the previous call.
-  LatencyHistogram take_iteration_times() { return std::exchange(iteration_times_, {}); }
-  [[nodiscard]] uint64_t get_block_count() const { return block_count_; }
-  [[nodiscard]] size_t get_root_size() const { return root_.size(); }
+  [[nodiscard]] uint64_t get_block_count() const { return options_.block_count; }
   [[nodiscard]] uint64_t get_extra_commit_count() const { return extra_commit_count_; }
+  [[nodiscard]] StoreAppendedBytes get_appended_bytes() const {
+    return store_->get_usage().appended_bytes;
+  }
+  // These exclude the time of polling.
+  [[nodiscard]] Duration get_worker_busy_time();
+  [[nodiscard]] Duration get_encoder_busy_time();
 
  private:
   [[nodiscard]] BlockRange locate_block(uint64_t block_number) const;
@@ -61,17 +64,15 @@ class StoreDriver {
   Task<> commit_root(std::string root);
 
   UringRuntime& runtime_;
-  DiskArray& disks_;
-  const ClusterConfig& cluster_;
-  uint64_t block_count_;
+  Options options_;
   FastRandom random_{1};
-  std::vector<uint64_t> payload_;  // Incompressible.
-  std::vector<uint64_t> stamps_;
-  std::string root_;
-  LatencyHistogram iteration_times_;
-  bool is_checkpoint_requested_ = false;
+  // Incompressible, and as large as a journal region, so that its blocks are in no CPU cache.
+  std::vector<uint64_t> ring_;
+  std::vector<uint32_t> ring_checksums_;  // Of each block.
+  uint64_t written_block_count_ = 0;
+  std::vector<uint64_t> ring_indexes_;  // By block number, of its last write.
   uint64_t extra_commit_count_ = 0;
-  std::unique_ptr<Store> previous_store_;
+  StoreWorker worker_;
   std::unique_ptr<Store> store_;
 };
 

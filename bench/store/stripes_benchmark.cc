@@ -142,7 +142,7 @@ class Benchmark {
   }
 
   UringRuntime& runtime_;
-  std::array<std::unique_ptr<ShelfThread>, kShelfCount> shelves_;
+  std::array<std::unique_ptr<ShelfThread>, kQuorumShelfCount> shelves_;
   ShelfClients clients_;
   ShelfReservation disks_;
   StoreEnvironment environment_;
@@ -160,7 +160,7 @@ void run_benchmark(const std::filesystem::path& directory, uint16_t base_port) {
   PairConfig& pair = cluster.pairs.emplace_back();
   pair.journal_size_bytes = kMinJournalRegionSize;
   pair.pools.push_back({.name = "pool", .data_disk_size_bytes = 32 * kGiB});
-  for (size_t index = 0; index < kShelfCount; ++index) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     const std::string name = fmt::format("shelf{}", index);
     const Address address{"127.0.0.1", static_cast<uint16_t>(base_port + index)};
     pair.shelves[index] = {name, address, directory / name};
