@@ -3,7 +3,8 @@ info:
   title: pairstore manager
   version: '1'
   description: >
-    x-role is the lowest role that may call an operation. A request body is a JSON object of at most
+    x-role is the lowest role that may call an operation; tokens.md has the roles, and the requests
+    that no token may send while snapshots are locked. A request body is a JSON object of at most
     64 KiB, with a Content-Length and no encoding. The manager closes the connection after each
     response.
 security:
@@ -34,6 +35,13 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     get:
       summary: List the volumes of all pools that answer
+      parameters:
+        - {name: match, in: query, schema: {type: string}, description: 'A shell pattern of names'}
+        - {name: label, in: query, schema: {type: string}, description: 'KEY or KEY=VALUE, separated by commas; all must match'}
+        - {name: pool, in: query, schema: {type: string}, description: 'A pool or a pair'}
+        - {name: host, in: query, schema: {type: string}, description: 'A host to which they are mapped'}
+        - {name: start, in: query, schema: {type: string}, description: 'The member next of the previous page'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: 'Of one page, which can be shorter. Without it, there is one page.'}
       x-role: read-only
       responses:
         '200':
@@ -42,7 +50,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Create a thin volume
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewVolume'}}}
@@ -65,11 +73,11 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
         default: {$ref: '#/components/responses/Error'}
     delete:
-      summary: Delete a volume and keep its snapshots
-      x-role: administrator
+      summary: Delete a volume, which can be undeleted for a time, and keep its snapshots
+      x-role: operator
       requestBody:
         required: false
-        content: {application/json: {schema: {$ref: '#/components/schemas/Force'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/Deletion'}}}
       responses:
         '200':
           description: Success
@@ -103,7 +111,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     put:
       summary: Grow a volume
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewSize'}}}
@@ -119,7 +127,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     patch:
       summary: Change the given limits of a volume
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Limits'}}}
@@ -135,7 +143,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     put:
       summary: Guarantee space for the whole size of a volume, or end that guarantee
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Reservation'}}}
@@ -151,7 +159,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     post:
       summary: Clone a volume or VOLUME@SNAPSHOT in its pool
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewClone'}}}
@@ -159,6 +167,60 @@ paths:
         '200':
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/labels:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    patch:
+      summary: Set or remove labels of a volume
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/LabelChanges'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/rename:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Rename a volume that has no writer, and its snapshots
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewName'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/host-groups/{group}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - {name: group, in: path, required: true, schema: {type: string}}
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Map a volume to the present and future hosts of a group
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewMapping'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Unmap a volume from a host group and its hosts
+      x-role: operator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/volumes/{name}/hosts/{host}:
     parameters:
@@ -168,7 +230,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     put:
       summary: Map a volume or VOLUME@SNAPSHOT to a host
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: '#/components/schemas/NewMapping'}}}
@@ -179,7 +241,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       summary: Revoke a mapping
-      x-role: administrator
+      x-role: operator
       responses:
         '200':
           description: Success
@@ -192,7 +254,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     put:
       summary: Set whether several hosts may write a volume
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Sharing'}}}
@@ -208,7 +270,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     put:
       summary: Fence the writing host, and give the writer claim to another
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Writer'}}}
@@ -224,7 +286,7 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     post:
       summary: Let new processes of a fenced writer attach and write
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Unfence'}}}
@@ -240,11 +302,54 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     delete:
       summary: Remove the SCSI or NVMe reservation and all registered keys
+      x-role: operator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/deleted-volumes:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the volumes that can be undeleted, by name and then by the time of deletion
+      parameters:
+        - {name: volume, in: query, schema: {type: string}, description: Only those that had this name}
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/VolumeList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/deleted-volumes/{uuid}:
+    parameters:
+      - $ref: '#/components/parameters/Uuid'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    delete:
+      summary: Purge a deleted volume
       x-role: administrator
       responses:
         '200':
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/deleted-volumes/{uuid}/undelete:
+    parameters:
+      - $ref: '#/components/parameters/Uuid'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Restore a deleted volume
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Undeletion'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/hosts:
     parameters:
@@ -252,6 +357,12 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
     get:
       summary: List the registered hosts
+      parameters:
+        - {name: match, in: query, schema: {type: string}, description: 'A shell pattern of names'}
+        - {name: label, in: query, schema: {type: string}, description: 'KEY or KEY=VALUE, separated by commas; all must match'}
+        - {name: group, in: query, schema: {type: string}, description: 'A host group'}
+        - {name: start, in: query, schema: {type: string}, description: 'The member next of the previous page'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: 'Of one page, which can be shorter. Without it, there is one page.'}
       x-role: read-only
       responses:
         '200':
@@ -260,7 +371,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Register a host, whose host file `pairstore host export` then writes
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewHost'}}}
@@ -284,7 +395,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     patch:
       summary: Change the NVMe or iSCSI identity of a host
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/InitiatorIdentity'}}}
@@ -296,6 +407,9 @@ paths:
     delete:
       summary: Revoke a host and remove its mappings
       x-role: administrator
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/HostDeletion'}}}
       responses:
         '200':
           description: Success
@@ -308,7 +422,49 @@ paths:
       - $ref: '#/components/parameters/RequestTimeout'
     post:
       summary: Replace the credential of a host
-      x-role: administrator
+      x-role: operator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}/labels:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    patch:
+      summary: Set or remove labels of a host
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/LabelChanges'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}/group:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Move a host to a group, whose volumes replace its former group's
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/HostGroup'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}/secrets:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    post:
+      summary: Show a host with the secrets of its host file
+      x-role: operator
       responses:
         '200':
           description: Success
@@ -321,7 +477,7 @@ paths:
       - $ref: '#/components/parameters/RequestTimeout'
     post:
       summary: Give a host a new credential, and keep the old one valid
-      x-role: administrator
+      x-role: operator
       requestBody:
         content:
           application/json:
@@ -337,7 +493,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       summary: Revoke the older of a host's two credentials
-      x-role: administrator
+      x-role: operator
       responses:
         '200':
           description: Success
@@ -361,10 +517,25 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Snapshot volumes of one pool at one point
-      x-role: administrator
+      x-role: backup
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewSnapshots'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots/lock:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Lock snapshots, or extend their locks
+      x-role: backup
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotLock'}}}
       responses:
         '200':
           description: Success
@@ -390,8 +561,8 @@ paths:
       - $ref: '#/components/parameters/RequestTimeout'
       - $ref: '#/components/parameters/IdempotencyKey'
     post:
-      summary: Delete snapshots, if all of them exist
-      x-role: administrator
+      summary: Delete snapshots, if all of them exist and none is locked
+      x-role: backup
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
@@ -399,6 +570,296 @@ paths:
         '200':
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the volume groups
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/GroupList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Create a group of volumes of one pool
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewGroup'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: Show a group
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Group'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Delete a group and keep its volumes
+      x-role: operator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/add:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Add volumes to a group and its schedules
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupChange'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/remove:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Remove volumes from a group and its schedules
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupChange'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/schedules:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the snapshot schedules
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/ScheduleList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Create a schedule for volumes of one pool
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewSchedule'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/schedules/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    delete:
+      summary: Delete a schedule and keep its snapshots
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/remotes:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the other clusters
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RemoteList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/remotes/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Add or replace the credential for sending to another cluster
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RemoteCredential'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Forget the credential for sending to another cluster
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/remotes/{name}/credential:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Issue the credential with which another cluster sends replicas here
+      x-role: administrator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/RemoteExport'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RemoteCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Revoke the credential with which another cluster sends replicas here
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the replications, with their lags
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReplicationList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Start to replicate volumes of one pool
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewReplication'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: Show a replication
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: End a replication in this cluster and keep its volumes
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}/add:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Add volumes, at the source
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ReplicatedVolumes'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}/remove:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Remove volumes, at the source
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ReplicatedVolumes'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}/test:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Clone the volumes of a replica at one point
+      x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewReplicaTest'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReplicaTest'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}/promote:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Put a replica into service, and refuse its source
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/replications/{name}/reverse:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Take the volumes out of service, and begin to make them the remote's replica
+      x-role: administrator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reversal'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Replication'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/pairs:
     parameters:
@@ -430,7 +891,7 @@ paths:
       responses:
         '200':
           description: Success
-          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/PairRemoval'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/pairs/{name}/drain:
     parameters:
@@ -474,7 +935,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Begin to move volumes of one pool, or return the equal move in progress
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewMove'}}}
@@ -498,7 +959,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       summary: Cancel a move before its cutover
-      x-role: administrator
+      x-role: operator
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: '#/components/schemas/MoveCancellation'}}}
@@ -535,7 +996,7 @@ paths:
       x-role: administrator
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewToken'}}}
       responses:
         '200':
           description: Success
@@ -546,12 +1007,78 @@ paths:
       - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
     delete:
-      summary: Revoke a token
+      summary: Revoke a token, and those that descend from it
       x-role: administrator
       responses:
         '200':
           description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Revocation'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/attachments:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+    post:
+      summary: Map snapshots, or as an operator also volumes, to the token's own host, and return its credential
+      x-role: backup
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Attachment'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/HostCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/audit:
+    parameters:
+      - {name: since, in: query, schema: {type: string, format: date-time}}
+      - {name: until, in: query, schema: {type: string, format: date-time}, description: Exclusive}
+      - {name: principal, in: query, schema: {type: string}}
+      - {name: text, in: query, schema: {type: string}, description: A part of the record}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      - {name: scope, in: query, schema: {type: string, enum: [cluster, manager], default: cluster}}
+    get:
+      summary: List the newest audit records of all managers and controllers, in chronological order
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditRecords'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/relay/commands:
+    post:
+      summary: For the command line. Check and record a command that will send changes to nodes
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RelayedCommand'}}}
+      responses:
+        '200':
+          description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/relay/queries:
+    post:
+      summary: For the command line. Send up to 256 queries to nodes
+      x-role: read-only
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RelayedCalls'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RelayedResults'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/relay/changes:
+    post:
+      summary: For the command line. Send one change to a node, if the token's role suffices for it
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RelayedCalls'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RelayedResults'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/session:
     get:
@@ -579,6 +1106,15 @@ paths:
         '200':
           description: Success
           content: {application/json: {schema: {type: object, required: [hosts, unknown_pools]}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/devices:
+    get:
+      summary: The document of `pairstore disk devices --json`. See devices.md.
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {type: object, required: [devices, errors]}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/events:
     parameters:
@@ -621,7 +1157,7 @@ paths:
       - $ref: '#/components/parameters/Name'
     post:
       summary: Move a controller's pools to its partner
-      x-role: administrator
+      x-role: operator
       responses:
         '200':
           description: Success
@@ -633,7 +1169,7 @@ paths:
       - $ref: '#/components/parameters/Name'
     post:
       summary: Return a controller's home pools to it
-      x-role: administrator
+      x-role: operator
       responses:
         '200':
           description: Success
@@ -645,6 +1181,7 @@ components:
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
     Host: {name: host, in: path, required: true, schema: {type: string}}
+    Uuid: {name: uuid, in: path, required: true, schema: {type: string, format: uuid}}
     RequestTimeout:
       name: Request-Timeout
       in: header
@@ -735,7 +1272,7 @@ components:
       properties:
         method: {type: string}
         path: {type: string}
-        role: {type: string, enum: [anonymous, host, read-only, administrator]}
+        role: {type: string, enum: [anonymous, host, read-only, backup, operator, administrator]}
     RouteList:
       type: object
       additionalProperties: false
@@ -786,6 +1323,18 @@ components:
                   initiator: {type: string, description: '`nvme`, or the iSCSI initiator and target port'}
                   holder: {type: boolean}
         limits: {$ref: '#/components/schemas/Limits'}
+        group: {type: string, description: Its volume group. Absent if it has none.}
+        schedules: {type: array, items: {type: string}, description: Absent if it has none.}
+        labels: {$ref: '#/components/schemas/Labels'}
+        host_groups: {type: array, items: {$ref: '#/components/schemas/Mapping'}, description: Absent if it has none.}
+        replication:
+          type: object
+          description: Absent if it is in none.
+          properties:
+            name: {type: string}
+            role: {type: string, enum: [source, demoted, replica]}
+        deleted: {type: string, format: date-time, description: Only in a deleted volume}
+        retained_until: {type: string, format: date-time, description: Only in a deleted volume}
     VolumeList:
       type: object
       additionalProperties: false
@@ -793,6 +1342,7 @@ components:
       properties:
         volumes: {type: array, items: {$ref: '#/components/schemas/Volume'}}
         errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+        next: {type: string, description: The start of the next page. Absent in the last one.}
         unavailable_volumes:
           description: The names that the catalog has for those pools. Absent if there are none.
           type: array
@@ -818,7 +1368,7 @@ components:
           type: string
           enum: [recorded, possible]
           description: >-
-            Adds the volumes that were snapshotted together with these. `possible` also adds those
+            Adds the volumes that share a group, a schedule or a snapshot with these. `possible` also adds those
             that have a snapshot with the same name and time whose group was not recorded.
         from: {type: string, description: A pair. The request fails if the volumes are in another.}
         to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
@@ -880,23 +1430,39 @@ components:
       required: [reserved]
       properties:
         reserved: {type: boolean}
-    Force:
+    Deletion:
       type: object
       additionalProperties: false
       properties:
         force: {type: boolean, description: 'Fence every attached writer'}
+        purge: {type: boolean, description: 'Free its space now, with no way to undelete it'}
+        uuid: {type: string, format: uuid, description: 'Fail with 404 unless the volume has it'}
+    Undeletion:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string, description: 'Its former name, or any other free one'}
+        end_reservation: {type: boolean}
+    HostDeletion:
+      type: object
+      additionalProperties: false
+      properties:
+        credential_id: {type: string, description: 'Fail with 404 unless the host has it'}
     MoveCancellation:
       type: object
       additionalProperties: false
       properties:
         accept_data_loss: {type: boolean, description: 'In the cutover: give up the offline destination for good'}
+        destination_stopped: {type: boolean, description: 'Required with accept_data_loss: both controllers of the destination are stopped or powered off'}
     Restoration:
       type: object
       additionalProperties: false
-      required: [name, volumes]
+      required: [name]
       properties:
         name: {type: string}
         volumes: {type: array, items: {type: string}}
+        group: {type: string, description: 'A volume group, instead of volumes'}
         force: {type: boolean}
     Mapping:
       type: object
@@ -917,7 +1483,7 @@ components:
         read_only: {type: boolean}
         allow_duplicate_writes:
           type: boolean
-          description: Lets a host with an NQN or an IQN write a shared volume, although a retry can be applied twice.
+          description: Lets the host's gateways and initiators write a shared volume, although a retry can be applied twice.
     Sharing:
       type: object
       additionalProperties: false
@@ -941,6 +1507,12 @@ components:
       additionalProperties: false
       required: [name, credential_id, nqn, allow_nqn_alone]
       properties:
+        labels: {$ref: '#/components/schemas/Labels'}
+        group: {type: string, description: Absent if it has none.}
+        secrets:
+          description: Only from /secrets. The keys of the host file's [host] table.
+          type: object
+          additionalProperties: {type: string}
         name: {type: string}
         credential_id: {type: string, description: 'Not a secret'}
         overlap:
@@ -962,6 +1534,26 @@ components:
       required: [hosts]
       properties:
         hosts: {type: array, items: {$ref: '#/components/schemas/Host'}}
+        next: {type: string, description: The start of the next page. Absent in the last one.}
+    Labels: {type: object, additionalProperties: {type: string}, description: Absent if there are none.}
+    LabelChanges:
+      type: object
+      additionalProperties: false
+      required: [labels]
+      properties:
+        labels: {type: object, description: 'Each value is a string, or null to remove its key'}
+    NewName:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+    HostGroup:
+      type: object
+      additionalProperties: false
+      required: [group]
+      properties:
+        group: {type: string, description: Empty for none}
     NewHost:
       type: object
       additionalProperties: false
@@ -1000,6 +1592,7 @@ components:
       required: [remaining_snapshots]
       properties:
         remaining_snapshots: {type: array, items: {type: string}}
+        retained_until: {type: string, format: date-time, description: Absent if the volume was purged}
     ControllerAddress:
       type: object
       additionalProperties: false
@@ -1051,6 +1644,9 @@ components:
           type: integer
           description: The number of snapshots that its command took. Absent if that was not recorded.
         group: {type: string, description: 'Common to those snapshots, if there were several'}
+        locked_until: {type: string, format: date-time, description: The earliest end of its lock. Absent without one.}
+        schedule: {type: string, description: The schedule that took it. Absent if none did.}
+        replication: {type: string, description: Present if it is a recovery point of that replication.}
     SnapshotList:
       type: object
       additionalProperties: false
@@ -1062,10 +1658,204 @@ components:
     SnapshotSet:
       type: object
       additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string, description: 'A volume group, instead of volumes'}
+    NewSnapshots:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string, description: 'A volume group, instead of volumes'}
+        lock_seconds: {type: integer, format: int64, minimum: 0, description: '0 is no lock'}
+    SnapshotLock:
+      type: object
+      additionalProperties: false
+      required: [name, lock_seconds]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string, description: 'A volume group, instead of volumes'}
+        lock_seconds: {type: integer, format: int64, minimum: 1, description: From now}
+    Group:
+      type: object
+      additionalProperties: false
+      required: [name, pool, volumes]
+      properties:
+        name: {type: string}
+        pool: {type: string}
+        volumes: {type: array, items: {type: string}}
+    GroupList:
+      type: object
+      additionalProperties: false
+      required: [groups, errors]
+      properties:
+        groups: {type: array, items: {$ref: '#/components/schemas/Group'}}
+        errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    NewGroup:
+      type: object
+      additionalProperties: false
       required: [name, volumes]
       properties:
         name: {type: string}
         volumes: {type: array, items: {type: string}}
+    GroupChange:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {type: string}}
+    Schedule:
+      type: object
+      additionalProperties: false
+      required: [name, pool, volumes, group, interval_seconds, keep, lock_seconds, last_period, overdue]
+      properties:
+        name: {type: string}
+        pool: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {description: 'The group that it follows, or null'}
+        interval_seconds: {type: integer, format: int64, minimum: 1}
+        keep: {type: integer, minimum: 1, maximum: 10000}
+        lock_seconds: {type: integer, format: int64, minimum: 0, description: '0 is no lock'}
+        last_period: {description: 'The start of the period of its last run, or null'}
+        overdue: {type: boolean, description: By the clock of the manager}
+    RemoteExport:
+      type: object
+      additionalProperties: false
+      properties:
+        rotate: {type: boolean, description: Revokes the previous credential.}
+        pairs: {type: array, items: {type: string}, description: 'The pairs to list, by default all.'}
+    RemoteCredential:
+      type: object
+      required: [version, host_name, credential_id, secret, ca_certificate, pairs]
+      properties:
+        version: {type: integer, enum: [1]}
+        host_name: {type: string}
+        credential_id: {type: string}
+        secret: {type: string}
+        ca_certificate: {type: string, description: Empty without TLS.}
+        pairs:
+          type: array
+          items:
+            type: object
+            required: [controllers, pools]
+            properties:
+              pools: {type: array, items: {type: string}}
+              controllers:
+                type: array
+                items:
+                  type: object
+                  required: [name, host, port]
+                  properties:
+                    name: {type: string}
+                    host: {type: string}
+                    port: {type: integer, description: Of the first pool.}
+    RemoteList:
+      type: object
+      required: [remotes]
+      properties:
+        remotes:
+          type: array
+          items:
+            type: object
+            required: [name, can_send_here, can_receive, tls, pools]
+            properties:
+              name: {type: string}
+              can_send_here: {type: boolean, description: This cluster has issued a credential.}
+              can_receive: {type: boolean, description: This cluster has added its credential.}
+              tls: {oneOf: [{type: boolean}, {enum: [null]}]}
+              pools: {type: array, items: {type: string}}
+    NewReplication:
+      type: object
+      additionalProperties: false
+      required: [name, remote, interval_seconds]
+      properties:
+        name: {type: string, maxLength: 32}
+        remote: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string, description: Instead of volumes.}
+        interval_seconds: {type: integer, minimum: 1}
+        max_bytes_per_second: {type: integer, minimum: 0, description: 0 is no limit.}
+    ReplicatedVolumes:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {type: string}}
+    NewReplicaTest:
+      type: object
+      additionalProperties: false
+      properties:
+        suffix: {type: string, default: -test}
+    ReplicaTest:
+      type: object
+      required: [clones, recovery_point]
+      properties:
+        clones: {type: array, items: {type: string}}
+        recovery_point: {oneOf: [{type: string}, {enum: [null]}], description: The clones are at least this new.}
+    Reversal:
+      type: object
+      additionalProperties: false
+      properties:
+        force: {type: boolean, description: Fences the volumes' writers.}
+        undo_promotion: {type: boolean, description: Needed if this cluster was promoted last.}
+    Replication:
+      type: object
+      required: [name, role, state, remote, pool, volumes, interval_seconds, recovery_point, lag_seconds, late, reason]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [source, demoted, replica]}
+        state:
+          type: string
+          enum: [connecting, first_copy, sending, receiving, interrupted, two_sources, reversing]
+        remote: {type: string}
+        pool: {type: string}
+        volumes: {type: array, items: {type: string}}
+        interval_seconds: {type: integer}
+        max_bytes_per_second: {type: integer}
+        recovery_point:
+          oneOf: [{type: string}, {enum: [null]}]
+          description: The replica has every write that was acknowledged before this time.
+        lag_seconds: {type: number}
+        late: {type: boolean}
+        promoted_point: {oneOf: [{type: string}, {enum: [null]}], description: The recovery point of the last promotion here.}
+        diverged:
+          oneOf: [{type: object}, {enum: [null]}]
+          description: The writes that the last reversal has undone, while their snapshot exists.
+          properties:
+            snapshot: {type: string}
+            bytes: {type: integer}
+        update_bytes: {type: integer, description: Sent for the current or last update.}
+        sent_bytes: {type: integer, description: Since the pool's last takeover.}
+        reason: {oneOf: [{type: string}, {enum: [null]}], description: Why it is interrupted.}
+    ReplicationList:
+      type: object
+      required: [replications, errors]
+      properties:
+        errors: {type: array, items: {type: string}}
+        replications: {type: array, items: {$ref: '#/components/schemas/Replication'}}
+    ScheduleList:
+      type: object
+      additionalProperties: false
+      required: [schedules, errors]
+      properties:
+        schedules: {type: array, items: {$ref: '#/components/schemas/Schedule'}}
+        errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    NewSchedule:
+      type: object
+      additionalProperties: false
+      required: [name, interval_seconds, keep]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+        group: {type: string, description: 'A volume group, instead of volumes'}
+        interval_seconds: {type: integer, format: int64, minimum: 1}
+        keep: {type: integer, minimum: 1, maximum: 10000}
+        lock_seconds: {type: integer, format: int64, minimum: 0, description: '0 is no lock'}
     Pair:
       type: object
       additionalProperties: false
@@ -1074,27 +1864,104 @@ components:
         name: {type: string}
         state: {type: string, enum: [unused, indexing, active, draining]}
         volume_count: {type: integer, format: int64, minimum: 0}
+    PairRemoval:
+      type: object
+      additionalProperties: false
+      properties:
+        deleted_volumes: {type: array, items: {type: string}, description: Those that remain on the pair. Absent if there are none.}
     PairList:
       type: object
       additionalProperties: false
       required: [pairs]
       properties:
         pairs: {type: array, items: {$ref: '#/components/schemas/Pair'}}
-    Token:
+    Role: {type: string, enum: [read-only, backup, operator, administrator]}
+    NewToken:
       type: object
       additionalProperties: false
       required: [name, role]
       properties:
         name: {type: string}
-        role: {type: string, enum: [read-only, administrator]}
+        role: {$ref: '#/components/schemas/Role'}
+        lifetime_seconds:
+          description: 0 is no expiry. The token expires no later than the one that creates it.
+          type: integer
+          minimum: 0
+          default: 7776000
+    Token:
+      type: object
+      additionalProperties: false
+      required: [name, role]
+      properties: &token_properties
+        name: {type: string}
+        role: {$ref: '#/components/schemas/Role'}
+        created: {description: 'A time in RFC 3339, or null if an earlier release created it'}
+        expires: {description: 'A time in RFC 3339, or null'}
+        expired: {type: boolean}
+        creator: {description: 'The name of a token, or null for the cluster secret'}
     CreatedToken:
       type: object
       additionalProperties: false
       required: [name, role, token]
       properties:
-        name: {type: string}
-        role: {type: string, enum: [read-only, administrator]}
+        <<: *token_properties
         token: {type: string}
+    Revocation:
+      type: object
+      additionalProperties: false
+      required: [revoked]
+      properties:
+        revoked: {type: array, items: {type: string}}
+    Attachment:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {type: string}}
+        read_only: {type: boolean}
+        allow_duplicate_writes: {type: boolean}
+    HostCredential:
+      type: object
+      additionalProperties: false
+      required: [host, credential_id, secret]
+      properties:
+        host: {type: string}
+        credential_id: {type: string}
+        secret: {type: string}
+    AuditRecords:
+      type: object
+      additionalProperties: false
+      required: [records, truncated, errors]
+      properties:
+        records:
+          description: See audit.md.
+          type: array
+          items: {type: object, required: [time, node, principal, action]}
+        truncated: {type: boolean, description: Earlier records match too}
+        errors: {type: array, items: {type: string}, description: The nodes that did not answer}
+    RelayedCommand:
+      type: object
+      additionalProperties: false
+      required: [role]
+      properties:
+        role: {$ref: '#/components/schemas/Role'}
+        endangers_locked_data: {type: boolean}
+    RelayedCalls:
+      type: object
+      additionalProperties: false
+      required: [calls]
+      properties:
+        calls:
+          description: The messages of src/protocol/relay.proto, which can change in any release.
+          type: array
+          items: {type: string, format: byte}
+    RelayedResults:
+      type: object
+      additionalProperties: false
+      required: [results]
+      properties:
+        results: {type: array, items: {type: string, format: byte}}
+        node_error: {type: string}
     TokenList:
       type: object
       additionalProperties: false

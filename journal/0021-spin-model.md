@@ -29,7 +29,7 @@ was read. The model assumes this fairness rather than modelling the timeouts.
 
 **A gap without lost data.** This one came up while stating `no_false_gap`: step 5 can name an
 unacknowledged record as `committed`. It errs toward staying offline, so it remained until
-[0201](0201-false-gap-after-a-restart.md).
+[0201](bugs/0201-false-gap-after-a-restart.md).
 
 The simulator's two liveness bugs (0050) were outside the first model, which had no one-way partition
 and assumed that takeovers do not compete. Both are now modelled, each with a mutation. The model has no

@@ -37,5 +37,5 @@ disk stall, and the controller took that code to mean that the connection had cl
 
 ## The default timeouts
 
-[Two crash tests](0202-stalls-in-crash-tests.md) ran only with timeouts of 5 s, because a stall could make the
+[Two crash tests](bugs/0202-stalls-in-crash-tests.md) ran only with timeouts of 5 s, because a stall could make the
 mirror stale. With `journal.sync` that needs no operator, so both also run with the defaults.

@@ -82,7 +82,7 @@ The worst kills of the other two series took 21 and 23 ms. In the run with 63 ms
 times as long for its host's CPUs. On a VM that also ran builds and had less than half the disk bandwidth,
 two trials each took up to 56 ms for a kill, 41 ms for a planned takeover and 66 ms for a frozen shelf.
 Other pages have [the time to open larger block maps](../docs/store.md#scale) and
-[pauses between machines](../docs/cluster.md#pauses-between-machines).
+pauses between machines.
 
 ![Host latency through a takeover](1033-takeover.svg)
 
