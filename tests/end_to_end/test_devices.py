@@ -14,6 +14,7 @@ import pytest
 
 from harness.api import ApiClient
 from harness.cluster import POOL, SHELVES, STALL_TOLERANT_SETTINGS
+from harness.namespace import Namespace
 from harness.pool_disks import erase_pools, set_pool_key
 from harness.redundancy import wait_for_repair
 from harness.waiting import wait_until
@@ -343,11 +344,11 @@ def test_format_refuses_devices_with_other_contents(devices, tmp_path):
 
     mount_point = tmp_path / "mounted"
     mount_point.mkdir()
-    subprocess.run(["mount", path, mount_point], check=True)
-    try:
+    # A concurrent test's new namespace would copy a mount of this one, and keep the device busy.
+    with contextlib.closing(Namespace()) as namespace:
+        namespace.run("mount", str(path), str(mount_point), input_text="")
         assert "is in use" in get_refusal(path, "--force")
-    finally:
-        subprocess.run(["umount", mount_point], check=True)
+        namespace.run("umount", str(mount_point), input_text="")
     devices.cluster.run("disk", "format", SHELF, path, "--force")
     assert subprocess.run(["blkid", "--probe", path]).returncode == 2  # No signature.
     devices.cluster.run("disk", "format", SHELF, path, "--pool", POOL)
