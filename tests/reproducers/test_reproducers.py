@@ -32,15 +32,19 @@ SCRIPTS = sorted(DIRECTORY.glob("*/*.py"))
 
 
 def run_script(path, output_path):
-    """Return the exit status and the end of the output."""
-    environment = {**os.environ, "PYTHONPATH": str(DIRECTORY.parent)}
+    """Return the exit status, and the ends of the controllers' logs and of the output."""
+    log_directory = output_path.with_name("log")
+    environment = {**os.environ, "PYTHONPATH": str(DIRECTORY.parent),
+                   "PAIRSTORE_LOG_DIRECTORY": str(log_directory)}
     # A file, because a process that outlives the script would keep a pipe open.
     with output_path.open("w") as output_file:
         exit_status = subprocess.call(
             ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable,
              path], cwd=REPOSITORY_ROOT, env=environment, stdin=subprocess.DEVNULL,
             stdout=output_file, stderr=output_file)
-    return exit_status, output_path.read_text(errors="replace")[-4000:]
+    paths = [*sorted(log_directory.glob("pair?-[ab].log")), output_path]
+    return exit_status, "\n".join(f"{path.name}:\n{path.read_text(errors='replace')[-4000:]}"
+                                  for path in paths)
 
 
 @pytest.mark.parametrize("path", [make_parameter(path) for path in SCRIPTS])
