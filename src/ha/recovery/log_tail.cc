@@ -39,6 +39,9 @@ struct LogTail {
   bool has_later_records = false;
   // It may hold just the first blocks of the next record, as after a fence during that write.
   bool may_be_truncated = false;
+  // It has no trace of the next group, and its first later record starts another one. A write can
+  // overtake an earlier one that uses another connection, or whose data is forwarded.
+  bool is_overtaken = false;
   bool is_unreadable = false;
   bool has_flipped_bit = false;            // The next record was written completely.
   std::set<Lsn> group_end_lsns;            // Of groups of the last owner.
@@ -52,6 +55,7 @@ struct TailSummary {
   uint64_t durable_offset = 0;
   std::vector<std::string> absent_shelf_names;  // Their log disks are unreadable or were replaced.
   size_t possible_copy_count = 0;
+  size_t overtaken_copy_count = 0;  // Of the possible copies.
   size_t broken_copy_count = 0;
   bool has_flipped_copy = false;
 };
@@ -104,6 +108,14 @@ bool shows_durable_group(size_t group_count, uint64_t durable_offset, const Tail
          (!bounds.has_pipelined_groups && group_count > kMaxOutstandingGroupCount);
 }
 
+// True if the chain ends with a group, and header, the first one beyond it, starts a later group.
+// A write's record is no multiple of a block, so a damaged header leaves an unaligned successor.
+bool follows_missing_groups(const RecordHeader& header, uint64_t offset, const TailBounds& bounds) {
+  return bounds.has_pipelined_groups && bounds.head.offset % kBlockSize == 0 &&
+         offset > bounds.head.offset && offset % kBlockSize == 0 &&
+         header.type != RecordType::kPadding;
+}
+
 bool is_scan_complete(const LogTail& tail, const TailBounds& bounds) {
   return tail.group_end_lsns.size() > kMaxOutstandingGroupCount &&
          shows_durable_group(tail.group_end_lsns.size(), tail.durable_offset, bounds);
@@ -136,7 +148,9 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     if (!header || !is_later_record(*header, offset, bounds)) continue;
     const bool is_host_data = co_await is_host_data_header(copy, *header, offset, bounds.head);
     if (is_host_data) continue;
-    tail.has_later_records = true;
+    if (!std::exchange(tail.has_later_records, true)) {
+      tail.is_overtaken = follows_missing_groups(*header, offset, bounds);
+    }
     end_offset = std::max(end_offset, offset + kMaxDamagedRangeSize);
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
     const uint64_t block_end_offset = align_down(offset, kBlockSize) + kBlockSize;
@@ -181,7 +195,12 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
     const bool is_absent = tail.is_unreadable || !disks[index].is_valid;
     if (is_absent) summary.absent_shelf_names.push_back(node.shelves[index]->get_name());
     if (is_absent || tail.has_later_records) ++summary.possible_copy_count;
-    if (tail.has_later_records && !tail.may_be_truncated) ++summary.broken_copy_count;
+    if (tail.is_overtaken && !is_absent && !tail.has_flipped_bit) {
+      record_probe("recovery.overtaken_group");
+      ++summary.overtaken_copy_count;
+    } else if (tail.has_later_records && !tail.may_be_truncated) {
+      ++summary.broken_copy_count;
+    }
     summary.has_flipped_copy = summary.has_flipped_copy || tail.has_flipped_bit;
   }
   // The search of a payload is slow, and matters only if the record may be committed.
@@ -220,7 +239,7 @@ bool needs_partner_journal(const TailSummary& tails, PartnerJournal partner_jour
     case PartnerJournal::kRead:
       return false;
     case PartnerJournal::kSkipped:
-      return tails.possible_copy_count > 0;
+      return tails.possible_copy_count > tails.overtaken_copy_count;
     case PartnerJournal::kReadFailed:
       return tails.broken_copy_count > 0;
     case PartnerJournal::kAbsent:

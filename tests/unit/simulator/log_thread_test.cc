@@ -28,7 +28,8 @@ void stall_log_thread(SimulatedCluster& cluster, size_t controller_index, LogThr
 
 class ThreadedLogPair {
  public:
-  explicit ThreadedLogPair(LogLocation location) : cluster(make_options(location)) {
+  explicit ThreadedLogPair(LogLocation location, uint64_t journal_size_bytes = 0)
+      : cluster(make_options(location, journal_size_bytes)) {
     EXPECT_TRUE(cluster.poll_until([&] {
       return cluster.check_health() &&
              has_local_logs(read_newest_record(cluster)) == (location == LogLocation::kControllers);
@@ -39,8 +40,10 @@ class ThreadedLogPair {
     get_test_hooks().probe_counts.clear();
   }
 
-  static ClusterOptions make_options(LogLocation location) {
+  // A journal_size_bytes of 0 selects the simulator's default.
+  static ClusterOptions make_options(LogLocation location, uint64_t journal_size_bytes) {
     ClusterOptions options{.core_count = kLogThreadCoreCount};
+    if (journal_size_bytes != 0) options.config.pairs[0].journal_size_bytes = journal_size_bytes;
     options.config.settings.checkpoint.interval = std::chrono::hours(1);
     options.config.settings.giveback.automatic = false;
     options.config.settings.journal.sync = true;
@@ -262,6 +265,60 @@ TEST_F(PipelinedGroupTest, ALaterGroupShowsThatAllOfThemWereDurable) {
   restore_site_power();
   EXPECT_FALSE(wait_for_owner());
   EXPECT_GT(count_probe("recovery.log_damaged"), 0);
+}
+
+// In a ring of this size, one large write is no backlog, so the loop sends the next small one.
+class OvertakenGroupTest : public testing::Test, public ThreadedLogPair {
+ public:
+  OvertakenGroupTest() : ThreadedLogPair(LogLocation::kShelves, 32 * kMiB) {}
+
+  // Both log disks get the second of two groups, and never the first.
+  void start_reordered_writes() {
+    ASSERT_TRUE(cluster.poll_until([this] {
+      return read_newest_record(cluster).mirror_state() == proto::MIRROR_STATE_STALE;
+    }));
+    ASSERT_TRUE(write_data());
+    stall_log_thread(cluster, 0, LogThreadRole::kLogs, std::chrono::hours(1));
+    for (const size_t size : {kThreadedWriteSize, size_t{kBlockSize}}) {
+      writes_.push_back(start_write(size));
+      world.run_for(2ms);
+    }
+  }
+
+  void expect_takeover() {
+    ASSERT_TRUE(cluster.poll_until([this] { return cluster.find_owner() == 1; }, 10s));
+    EXPECT_EQ(count_probe("recovery.waits_for_partner_journal"), 0);
+    EXPECT_GT(count_probe("recovery.overtaken_group"), 0);
+    for (Task<Status>& write : writes_) EXPECT_TRUE(world.run_task(std::move(write)));
+    EXPECT_TRUE(is_data_correct());
+  }
+
+ private:
+  std::vector<Task<Status>> writes_;
+};
+
+TEST_F(OvertakenGroupTest, AStaleMirrorNeedsNoJournalOfADeadOwner) {
+  cluster.set_pair_link_cut(true);
+  start_reordered_writes();
+  cluster.get_controller(0).power_off();
+  expect_takeover();
+}
+
+TEST_F(OvertakenGroupTest, AStaleMirrorReadsNothingOverASlowLink) {
+  SimulatedNetwork& network = world.get_network();
+  const Machine& owner = cluster.get_controller(0).get_machine();
+  const Machine& partner = cluster.get_controller(1).get_machine();
+  // Heartbeats pass, but a read of the journal times out.
+  network.get_conditions(owner, partner, NetworkPlane::kPairLink) = {.delay = {50ms, 50ms},
+                                                                     .window_size = 512};
+  network.get_conditions(partner, owner, NetworkPlane::kPairLink).delay = {50ms, 50ms};
+  start_reordered_writes();
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    network.set_two_way_cut(owner, cluster.get_shelf(index).get_machine(), true);
+  }
+  ASSERT_TRUE(world.run_until([] { return count_probe("takeover.reserved") > 0; }, 15s));
+  stall_log_thread(cluster, 0, LogThreadRole::kLogs, 0s);
+  expect_takeover();
 }
 
 // Large writes under the simulator's checks, while threads stall and nodes fail.
