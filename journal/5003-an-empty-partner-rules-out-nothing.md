@@ -12,5 +12,5 @@ The simulated operator runs that command after one destroyed device, with every 
 
 ## Open
 
-- `--accept-data-loss` raises the data generation only if it finds a gap. After such a restore it finds none, so a host learns of the loss only if it had seen a later LSN.
+- `--accept-data-loss` raises the data generation only if it finds a gap. After such a restore it finds none, so a host learns of the loss only if it had seen a later LSN. [6001](6001-accepted-losses-and-overtaken-groups.md) closes that.
 - Seed 548 waited, as documented, after flipped bits in an uncommitted record beside a stale mirror and a rolled-back log disk. The simulated operator now runs `--from-disk-log` there too.

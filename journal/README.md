@@ -57,6 +57,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [5303](5303-a-survivor-with-one-shelf.md) A survivor with one shelf
 - [5003](5003-an-empty-partner-rules-out-nothing.md) An empty partner rules out nothing
 - [5004](5004-the-write-path-and-what-is-left.md) The write path, and what is left
+- [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
+- [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 
 ## Ownership, detection and takeover
 

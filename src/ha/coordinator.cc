@@ -137,8 +137,13 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
   takeover->request.observed_epoch = get_record().epoch();
   Status status = node_.check_pool_created(get_record());
   if (status) status = check_takeover_allowed(node_, get_record(), takeover->request);
-  if (status && !takeover->request.may_omit_absent_nodes) status = standby_.get_partner_wait();
-  if (status && takeover->request.may_omit_absent_nodes) standby_.stop_waiting_for_absent_nodes();
+  if (takeover->request.accept_data_loss) {
+    takeover->request.has_omitted_partner = !standby_.get_partner_wait();
+  } else if (status && takeover->request.may_omit_absent_nodes) {
+    standby_.stop_waiting_for_absent_nodes();
+  } else if (status) {
+    status = standby_.get_partner_wait();
+  }
   if (status) {
     // Only the first attempt preempts the partner, which may have an operator's request too.
     if (std::exchange(takeover->was_attempted, true) && !standby_.try_start_repeated_attempt()) {

@@ -193,7 +193,7 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
       .reason = "requested by an operator",
       .from_disk_log = options.from_disk_log(),
       .accept_data_loss = options.accept_data_loss(),
-      .may_omit_absent_nodes = options.from_disk_log() || options.accept_data_loss()};
+      .may_omit_absent_nodes = options.from_disk_log() && !options.accept_data_loss()};
   operator_takeover_ = takeover;
   // A repeated automatic attempt can take seconds to find the same gap again.
   if (ownership_ && options.accept_data_loss() && standby_.has_found_gap()) {

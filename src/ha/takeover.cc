@@ -366,7 +366,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
     status = make_missing_commit_error(node, adopted, *missing);
     committed = {.epoch = missing->epoch, .lsn = missing->lsn};
   }
-  const bool has_lost_data = !status;
+  const bool has_lost_data = !status || request.has_omitted_partner;
   if (has_lost_data) {
     record_probe("takeover.gap");
     if (!request.accept_data_loss) co_return forward_error(status);

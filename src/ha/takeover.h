@@ -16,6 +16,8 @@ struct TakeoverRequest {
   bool accept_data_loss = false;
   // An operator has chosen not to wait for nodes that merely might hold a newer write.
   bool may_omit_absent_nodes = false;
+  // accept_data_loss has ended a wait for the partner, so writes may be lost even without a gap.
+  bool has_omitted_partner = false;
   // From the first sign of the owner's failure to the decision. Zero if there was no failure.
   Duration detection_time{};
 

@@ -200,7 +200,7 @@ TEST(LocalLogTest, AnEmptyControllerCannotRuleOutANewerWriteAfterAPowerLoss) {
   }
 }
 
-TEST(LocalLogTest, ARecentCopyBesideAnEmptyControllerStaysOffline) {
+TEST(LocalLogTest, ARecentCopyBesideAnEmptyControllerStaysOfflineUntilTheLossIsAccepted) {
   for (size_t index = 0; index < kControllerCount; ++index) {
     LocalLogPair pair;
     pair.wait_for_mailbox_write();
@@ -212,7 +212,21 @@ TEST(LocalLogTest, ARecentCopyBesideAnEmptyControllerStaysOffline) {
     pair.start_controllers();
     EXPECT_FALSE(pair.wait_for_owner());
     EXPECT_TRUE(is_waiting_for_absent_node(pair.cluster.get_controller(index)));
+
+    // The copy has no gap, but hosts must learn of the lost write.
+    ASSERT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(index)));
+    EXPECT_EQ(pair.count_lost_writes(), 1);
+    EXPECT_EQ(read_newest_record(pair.cluster).data_generation(), 1);
   }
+}
+
+TEST(LocalLogTest, AcceptingALossThatCannotHaveOccurredKeepsTheHostsAttached) {
+  LocalLogPair pair;
+  pair.write_blocks(10);
+  ASSERT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(1)));
+  EXPECT_EQ(pair.cluster.find_owner(), 1);
+  pair.write_blocks(1);
+  EXPECT_EQ(read_newest_record(pair.cluster).data_generation(), 0);
 }
 
 TEST(LocalLogTest, TwoDestroyedDevicesLeaveThePoolOffline) {

@@ -544,6 +544,20 @@ TEST(LogTailTest, AcceptingDataLossEndsTheWait) {
   EXPECT_EQ(pair.owner.get_status().record().data_generation(), 1);
 }
 
+TEST(LogTailTest, AcceptingTheLossOfAnAbsentLogDiskTellsTheHostsWithoutAnyTrace) {
+  LoggedPair pair;
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kGroup);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  pair.partner.power_on();
+  pair.expect_wait("can rule out a newer write");
+  EXPECT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(0)));
+  EXPECT_EQ(pair.count_readable_writes(), kLastWriteIndex);
+  EXPECT_EQ(pair.owner.get_status().record().data_generation(), 1);
+}
+
 // A rollback discards writes 6 and later, which the stopped partner keeps. Then all other copies
 // lose the records that the owner has journaled in duration. Returns the writes after the next
 // recovery.
