@@ -121,6 +121,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [0901](0901-idle-disks-are-not-fast-disks.md) An idle disk with a rate limit is not a fast disk
 - [1000](1000-suspended-writes-keep-their-turn.md) Suspended writes keep their turn
 - [1001](1001-neighbours-on-quiet-machines.md) Neighbours on quiet machines
+- [6100](6100-promoting-large-requests.md) Large requests beside thousands of small connections
 
 ## Store, checkpoints and space
 

@@ -131,10 +131,45 @@ void MemoryBudget::grant_reservations() {
     while (!waiting_accounts_[tier].empty() && get_total_general_bytes() <= thresholds_[tier]) {
       MemoryAccount& account = *waiting_accounts_[tier].front();
       account.set_tier(std::nullopt);
+      account.is_promoted_ = false;
       account.add_reservation(std::exchange(account.requested_bytes_, 0));
       account.options_.on_grant();
     }
   }
+}
+
+// Small connections alone can keep the share above the threshold of kFirstRequestTier for ever. So
+// the large ones are entitled to thresholds_[0] together, and wait in the same queue up to that.
+void MemoryBudget::promote_first_requests() {
+  uint64_t own_bytes = 0;
+  for (const MemoryAccount* account : accounts_) {
+    const uint64_t bytes = account->get_held_bytes() + account->reserved_bytes_ +
+                           account->transfer_bytes_ +
+                           (account->is_promoted_ ? account->requested_bytes_ : 0);
+    if (bytes > get_tier_allowance(kPromotionTier)) own_bytes += bytes;
+  }
+  usage_.large_connection_bytes = own_bytes;
+  const std::list<MemoryAccount*>& candidates = waiting_accounts_[kFirstRequestTier];
+  // The bytes of the limited share are among those of large connections, but take no space here.
+  const uint64_t limit = thresholds_[0] + shared_->limited_bytes;
+  for (auto entry = candidates.begin(); entry != candidates.end();) {
+    MemoryAccount& account = **entry++;
+    // Each part has a minimum, so that those whose ticks are earlier cannot starve it.
+    if (usage_.large_connection_bytes >= thresholds_[0] / shared_->parts.size() &&
+        sum_parts(&PartUsage::large_connection_bytes) >= limit) {
+      break;
+    }
+    // The others enter a higher tier as their replies are sent.
+    if (account.get_held_bytes() > 0 ||
+        thresholds_[kPromotionTier] + account.requested_bytes_ > general_size_) {
+      continue;
+    }
+    record_probe("memory.request_promoted");
+    account.is_promoted_ = true;
+    account.set_tier(kPromotionTier);
+    usage_.large_connection_bytes += account.requested_bytes_;
+  }
+  grant_reservations();
 }
 
 void MemoryBudget::evict_stalled_connections() {
@@ -186,8 +221,10 @@ MemoryAccount::MemoryAccount(MemoryBudget& budget, Options options)
       options_(std::move(options)),
       entry_(budget.accounts_.insert(budget.accounts_.end(), this)) {
   if (budget.tick_timer_) return;
-  budget.tick_timer_.emplace(budget.clock_, kStallCheckInterval,
-                             [&budget] { budget.evict_stalled_connections(); });
+  budget.tick_timer_.emplace(budget.clock_, kStallCheckInterval, [&budget] {
+    budget.evict_stalled_connections();
+    budget.promote_first_requests();
+  });
 }
 
 MemoryAccount::~MemoryAccount() {
@@ -195,6 +232,7 @@ MemoryAccount::~MemoryAccount() {
   if (budget_.accounts_.empty()) {
     budget_.tick_timer_.reset();
     budget_.usage_.stalled_bytes = 0;
+    budget_.usage_.large_connection_bytes = 0;
     budget_.usage_.has_blocked_connection = false;
   }
   set_tier(std::nullopt);
@@ -237,7 +275,7 @@ std::optional<size_t> MemoryAccount::find_tier(uint64_t bytes) const {
   size_t tier = held_bytes == 0 ? MemoryBudget::kFirstRequestTier : 0;
   if (tier == 0 && total_bytes > options_.max_bytes) return std::nullopt;
   while (tier + 1 < MemoryBudget::kTierCount &&
-         total_bytes <= MemoryBudget::kMaxConnectionBytes >> (2 * (tier + 1))) {
+         total_bytes <= MemoryBudget::get_tier_allowance(tier + 1)) {
     ++tier;
   }
   // Applies only to budgets far below the default.
@@ -259,7 +297,7 @@ void MemoryAccount::set_tier(std::optional<size_t> tier) {
 }
 
 void MemoryAccount::update_tier() {
-  set_tier(find_tier(requested_bytes_));
+  if (!is_promoted_) set_tier(find_tier(requested_bytes_));
   if (tier_) budget_.grant_reservations();
 }
 

@@ -24,17 +24,19 @@ struct LeaseFlow {
 // The bookkeeping of one request in the front end and the pool.
 inline constexpr uint64_t kRequestOverheadBytes = 512;
 
-// Returns the most memory that the request and its reply hold. The length of a kQuery must be the
-// limit of its reply's size.
+// The extents of kMaxMapSize, or one page of a move's write log.
+inline constexpr uint64_t kMaxExtentListBytes = 768 * kKiB;
+
+// Returns the most memory that the request and its reply hold. The length of a kQuery or a
+// kMoveQuery must be the limit of its reply's size.
 inline uint64_t get_request_bytes(const HostRequest& request) {
-  // The extents of kMaxMapSize, or one page of a move's write log.
-  constexpr uint64_t kMaxExtentListBytes = 768 * kKiB;
   switch (request.opcode) {
     case HostOpcode::kRead:  // Its buffer has whole blocks.
       return kRequestOverheadBytes +
              align_up((request.offset % kBlockSize) + request.length, kBlockSize);
     case HostOpcode::kWrite:
     case HostOpcode::kQuery:
+    case HostOpcode::kMoveQuery:
       return kRequestOverheadBytes + request.length;
     case HostOpcode::kCompareAndWrite:  // Its payload, and the blocks that it reads.
       return kRequestOverheadBytes + (3 * uint64_t{request.length}) + (2 * kBlockSize);
@@ -44,8 +46,6 @@ inline uint64_t get_request_bytes(const HostRequest& request) {
       return kRequestOverheadBytes;
     case HostOpcode::kMapAllocation:
       return kRequestOverheadBytes + (kMaxExtentListBytes * request.length / kMaxMapSize);
-    case HostOpcode::kMoveQuery:
-      return kRequestOverheadBytes + kMaxExtentListBytes;
     default:
       return kRequestOverheadBytes + kMaxCommandSize;
   }
@@ -59,8 +59,9 @@ inline uint64_t get_request_bytes(const HostRequest& request) {
 //
 // Every connection has a MemoryAccount, and reserves a request's memory before it receives the
 // request's data or starts its read. The fuller the general share is, the less one connection may
-// hold, so its end serves only connections that hold little. Connections that hold memory without
-// progress are closed if others wait for it.
+// hold, so its end serves only connections that hold little. If thousands of those fill it, large
+// requests are promoted into their queue. Connections that hold memory without progress are closed
+// if others wait for it.
 //
 // Each thread that serves connections has its own object, a part of the budget, and sees the other
 // parts through one counter.
@@ -136,6 +137,12 @@ class MemoryBudget {
   static constexpr uint64_t kMaxConnectionBytes = 17 * kMiB;
   // Holds one request of kMaxTransferSize. A larger request has this tier if it is alone.
   static constexpr size_t kFirstRequestTier = 3;
+  // A connection is large if it holds more than this tier allows.
+  static constexpr size_t kPromotionTier = kFirstRequestTier + 1;
+
+  static constexpr uint64_t get_tier_allowance(size_t tier) {
+    return kMaxConnectionBytes >> (2 * tier);
+  }
 
   // What a part publishes for reports and evictions. Only its own thread writes it.
   struct alignas(64) PartUsage {
@@ -143,6 +150,7 @@ class MemoryBudget {
     std::atomic<uint64_t> waiting_count = 0;
     std::atomic<uint64_t> eviction_count = 0;
     std::atomic<uint64_t> stalled_bytes = 0;
+    std::atomic<uint64_t> large_connection_bytes = 0;
     std::atomic<bool> has_blocked_connection = false;
   };
   struct SharedUsage {
@@ -176,6 +184,7 @@ class MemoryBudget {
   void set_waiting_count(uint64_t count);
   void grant_reservations();
   void poll_other_parts();
+  void promote_first_requests();
   void evict_stalled_connections();
 
   std::shared_ptr<SharedUsage> shared_;
@@ -338,6 +347,7 @@ class MemoryAccount {
   uint64_t requested_bytes_ = 0;  // Of the refused reservation.
   std::optional<size_t> tier_;    // Of the list that has waiting_entry_.
   std::list<MemoryAccount*>::iterator waiting_entry_;
+  bool is_promoted_ = false;  // That reservation has kPromotionTier.
 
   uint64_t progress_bytes_ = 0;  // Reserved or sent since stall_timer_ started.
   InactivityTimer stall_timer_;

@@ -11,12 +11,20 @@ namespace {
 constexpr int kSilentTimeoutsBeforeClose = 30;
 // As many as a client sends.
 constexpr int kKeepalivesPerHostTimeout = 4;
+// A redirect, which has the addresses of one pool.
+constexpr uint64_t kMaxLocationBytes = 8 * kKiB;
 
 // Sets the length of a query, which hosts leave at 0, to the limit of its reply's size.
 void set_query_length(HostRequest& request, ByteSpan payload) {
-  if (request.opcode != HostOpcode::kQuery) return;
-  const auto query = parse_message<proto::Query>(payload);
-  request.length = query && !query->has_first_name() ? kMaxFrameBodySize : kMaxTransferSize;
+  if (request.opcode == HostOpcode::kQuery) {
+    const auto query = parse_message<proto::Query>(payload);
+    request.length = query && !query->has_first_name() ? kMaxFrameBodySize : kMaxTransferSize;
+  } else if (request.opcode == HostOpcode::kMoveQuery) {
+    const auto query = parse_message<proto::MoveQuery>(payload);
+    request.length = query && query->has_locate_volume_id() && payload.size() <= kMaxLocationBytes
+                         ? kMaxLocationBytes
+                         : kMaxExtentListBytes;
+  }
 }
 
 // Returns the memory to reserve for a frame, of which body has been received.

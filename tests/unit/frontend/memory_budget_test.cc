@@ -136,6 +136,41 @@ TEST_F(MemoryBudgetTest, StoppedReadersLeaveRoomForSmallRequests) {
   EXPECT_EQ(budget_.get_used_bytes(), 0);
 }
 
+TEST_F(MemoryBudgetTest, StoppedReadersAreNotPromoted) {
+  add_stopped_readers(8192);
+  const uint64_t used_bytes = budget_.get_used_bytes();
+  run_for(2s);
+  EXPECT_EQ(budget_.get_used_bytes(), used_bytes);
+}
+
+TEST_F(MemoryBudgetTest, ThousandsOfSmallConnectionsDoNotStarveLargeRequests) {
+  constexpr int kSmallCount = 2400;
+  constexpr int kQueueDepth = 16;
+  // Each connection's oldest reply leaves, and it submits as much as it may.
+  const auto advance_small_connections = [this] {
+    for (FakeConnection& small : connections_) {
+      small.set_output(small.output_bytes - std::min(small.output_bytes, kSmallRequestBytes));
+      while (small.output_bytes < kQueueDepth * kSmallRequestBytes &&
+             small.try_read(kSmallRequestBytes)) {
+      }
+    }
+    world_.run_for(std::chrono::milliseconds(25));
+  };
+  for (int index = 0; index < kSmallCount; ++index) add_connection();
+  for (int round = 0; round < 40; ++round) advance_small_connections();
+
+  std::list<FakeConnection> large_connections;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_FALSE(large_connections.emplace_back(budget_).try_read(kLargeRequestBytes));
+  }
+  for (int round = 0; round < 20; ++round) {
+    advance_small_connections();
+    ASSERT_LE(budget_.get_used_bytes(), kGeneralShare);
+  }
+  for (const FakeConnection& large : large_connections) EXPECT_EQ(large.grant_count, 1);
+  EXPECT_EQ(budget_.get_eviction_count(), 0);
+}
+
 TEST_F(MemoryBudgetTest, EvictsStalledConnectionsOnlyForOneThatWaits) {
   FakeConnection& slow_reader = add_connection();
   ASSERT_TRUE(slow_reader.try_read(16 * kMiB));
