@@ -1,0 +1,4 @@
+pairstore_add_library(record_checker pairstore_linearizability Threads::Threads)
+
+add_executable(check_record tool/check_record_main.cc)
+target_link_libraries(check_record PRIVATE pairstore_record_checker)

@@ -1,0 +1,1 @@
+pairstore_add_test(record_check pairstore_record_checker)
