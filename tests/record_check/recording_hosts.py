@@ -18,6 +18,8 @@ PROTOCOLS = ("native", "nbd", "nvme", "iscsi")
 SECTOR_SIZE = 512
 EXTENT_SIZE = MIB // 2  # kExtentSectorCount of load/workload.cc.
 DRAIN_TIMEOUT_SECONDS = 200
+# The NVMe and iSCSI initiators have no flow control, and fused commands take two entries.
+MAX_QUEUE_DEPTH = 60
 ABSENCE_ERRORS = ("not exist", "no snapshot", "no volume")
 
 
@@ -120,10 +122,11 @@ class RecordingHosts:
                              "drop_period_ms": 4000}
         suffix = {"native": "toml", "nbd": "sock"}.get(host.protocol)
         target_path = self.get_path(host, suffix) if suffix else self.update_paths(host, volume)
+        depth = options.depth or generator.choice([8, 16, 32])
         host_table = tomllib.loads(self.get_path(host, "toml").read_text())["host"]
         return self._start_load(host, volume, host.get_machine(), target_path, {
             "rate": max(5, int(options.rate * generator.choice([0.2, 0.5, 1, 2]))),
-            "depth": options.depth or generator.choice([8, 16, 32]),
+            "depth": depth if suffix else min(depth, MAX_QUEUE_DEPTH),
             "burst": generator.choice([1, 1, 8, 50]), "seed": generator.getrandbits(31),
             "is_closed_loop": options.closed_loop, "profile": options.profile,
             "phase_seconds": options.phase_seconds, **load_options,
