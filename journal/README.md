@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options with their measurements, and what failed. Entries are not updated, so a later one can replace an earlier one.
 [The manual](../docs/README.md) describes the current product, and [bugs/](bugs) has the entries about single bugs.
+The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aad4, so those hashes do not resolve, and the rejected designs that only they held are gone.
 
 ## Where the time goes
 
@@ -277,6 +278,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [0391](0391-compatibility-with-0.1.0.md) Testing against release 0.1.0
 - [0560](0560-upgrade-decisions.md) What an upgrade may decide, and options that an older peer lacks
 - [4701](4701-stored-clusters-replace-three-releases.md) Stored clusters replace the programs of three releases
+- [6800](6800-code-for-earlier-programs.md) Which code for earlier programs was deleted
 
 ## Tests and independent checks
 

@@ -55,8 +55,8 @@ std::vector<FormattedSetting> format_host_settings(Settings settings) {
   return formatted;
 }
 
-// Omits the settings that release f8caeae would refuse, unless they differ from their defaults, so
-// that its gateways can read the file.
+// Omits these settings unless they differ from their defaults. Gateways of release 6cec25df, which
+// does not know most of them, can then read the file.
 std::vector<FormattedSetting> format_cluster_settings(const Settings& settings) {
   constexpr auto kNewKeys = std::to_array<std::string_view>(
       {"detection.peer_timeout", "watchdog.hang_timeout", "threads.mode",
@@ -162,13 +162,13 @@ std::string format_host_config(const ClusterConfig& config,
   if (!config.authority_pem.empty()) write_string(output, "ca_certificate", config.authority_pem);
   write_settings(output, format_host_settings(config.settings));
   ClusterConfig topology = config;
-  // Gateways of earlier releases refuse iscsi_address, as they do iscsi_secret.
+  // Only a host with an IQN uses iscsi_address.
   if (!initiator_secrets.contains("iscsi_secret")) {
     for (PairConfig& pair : topology.pairs) {
       for (ControllerConfig& controller : pair.controllers) controller.iscsi_address = {};
     }
   }
-  // Hosts use no shelf, and gateways of earlier releases refuse more than three.
+  // Hosts use no shelf, and gateways of release 6cec25df refuse more than three.
   for (PairConfig& pair : topology.pairs) {
     pair.shelves.resize(kQuorumShelfCount);
     for (ShelfConfig& shelf : pair.shelves) {

@@ -132,7 +132,7 @@ class Exchange {
     Status status = check_role(request_, route->required_role);
     if (status) status = parse_request();
     if (!status) return forward_error(status);
-    return execute_request(manager_, *route, request_, legacy_id_);
+    return execute_request(manager_, *route, request_);
   }
 
   Status authenticate_client(const Route& route) {
@@ -188,12 +188,9 @@ class Exchange {
     }
     if (Status parsed = parse_body(); !parsed || key.empty()) return parsed;
     // A key that is reused for a different request must not suppress it.
-    const auto make_id = [&](const std::string& path, const std::string& body) {
-      return hash_token(fmt::format("{}\n{} {}\n{}", key, request_.method, path, body));
-    };
-    request_.id =
-        make_id(decode_url_component(request_.path), format_canonical_json(request_.body));
-    legacy_id_ = make_id(request_.path, message_.body);
+    request_.id = hash_token(fmt::format("{}\n{} {}\n{}", key, request_.method,
+                                         decode_url_component(request_.path),
+                                         format_canonical_json(request_.body)));
     return {};
   }
 
@@ -214,7 +211,6 @@ class Exchange {
   const HttpRequest& message_;
   ApiRequest request_;
   Route route_{};
-  std::string legacy_id_;
   ApiPrincipal principal_;
   std::optional<std::string> authentication_failure_;
 };

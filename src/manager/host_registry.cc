@@ -82,19 +82,18 @@ bool is_revocation(const proto::HostRecord& previous, const proto::HostRecord& h
           (!previous.requires_tls() && host.requires_tls()));
 }
 
-// Returns the median of the controllers' wall clocks, or INT64_MAX if only earlier releases answer.
+// Returns the median of the controllers' wall clocks.
 Task<Result<int64_t>> fetch_controller_unix_seconds(Runtime& runtime,
                                                     std::vector<PoolLocator> pools) {
   const auto views = co_await fetch_pool_views(runtime, pools, kDefaultStatusTimeout);
-  Result<int64_t> fallback = make_error(ErrorCode::kUnavailable, "no controller reports its time");
   std::vector<int64_t> times;
   for (const PoolView& view : views) {
     for (const Result<proto::PoolStatus>& reply : view.replies) {
-      if (reply) fallback = INT64_MAX;
-      if (reply && reply->has_unix_seconds()) times.push_back(reply->unix_seconds());
+      if (reply) times.push_back(reply->unix_seconds());
     }
   }
-  if (times.empty()) co_return fallback;
+  if (times.empty())
+    co_return make_error(ErrorCode::kUnavailable, "no controller reports its time");
   std::ranges::sort(times);
   co_return times[(times.size() - 1) / 2];
 }

@@ -35,7 +35,7 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
         .used_fraction = taken_bytes / capacity,
         .survivor_load = estimate_survivor_load(
             std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size())),
-        // Release 0.1.0 reports no space, and cannot reserve any.
+        // Only an owner reports its space.
         .free_bytes =
             status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0,
         .data_generation = views[index].record.data_generation(),

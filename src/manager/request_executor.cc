@@ -34,16 +34,6 @@ Result<ApiResponse> call_route(Manager& manager, const Route& route, const ApiRe
   return route.handle(manager, request);
 }
 
-// True if the request has had an effect only under legacy_id, on a manager of an earlier release.
-Result<bool> is_legacy_request(Manager& manager, const ApiRequest& request,
-                               const std::string& legacy_id) {
-  Result<bool> has_legacy_effect = manager.changes.resolve_request(legacy_id, request.timeout);
-  if (!has_legacy_effect || !*has_legacy_effect) return has_legacy_effect;
-  const Result<bool> has_effect = manager.changes.resolve_request(request.id, request.timeout);
-  if (!has_effect) return forward_error(has_effect);
-  return !*has_effect;
-}
-
 std::string encode_response(const ApiResponse& response) {
   return format_json({{"status", response.status}, {"body", response.body}});
 }
@@ -168,8 +158,7 @@ class RequestAttempt {
 
 }  // namespace
 
-Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request,
-                                    const std::string& legacy_id) {
+Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request) {
   if (request.method == "GET") return route.handle(manager, request);
   if (request.id.empty() || route.is_repeatable) {
     // No client can repeat it, but the manager repeats a transaction whose reply is lost.
@@ -177,17 +166,6 @@ Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiReq
     return call_route(manager, route, request);
   }
   request.attempt_id = generate_random_hex(8);
-  std::shared_ptr<void> legacy_id_registration;
-  if (legacy_id != request.id &&
-      (route.path.starts_with("/v1/volumes") || route.path.starts_with("/v1/snapshots"))) {
-    const Result<bool> is_legacy = is_legacy_request(manager, request, legacy_id);
-    if (!is_legacy) return forward_error(is_legacy);
-    if (*is_legacy) {
-      request.id = legacy_id;
-    } else {
-      legacy_id_registration = manager.changes.register_legacy_id(request.id, legacy_id);
-    }
-  }
   RequestAttempt attempt(manager, route, request);
   for (size_t count = 0; count < kMaxHandlerCallCount; ++count) {
     const Result<std::optional<ApiResponse>> response = attempt.compute_response();

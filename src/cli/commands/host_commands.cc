@@ -32,16 +32,11 @@ struct HostArguments {
   [[nodiscard]] std::string get_path(std::string_view suffix = "") const {
     return make_resource_path("hosts", name, suffix);
   }
-  // Omits the members that a manager of an earlier release refuses, unless they are set here or in
-  // current_host.
-  [[nodiscard]] Json describe_nvme_identity(const Json& current_host = {}) const {
-    Json body{{"nqn", nqn}, {"allow_nqn_alone", allows_nqn_alone}};
-    for (const auto& [key, is_set] :
-         {std::pair("require_tls", requires_tls),
-          std::pair("allow_multiple_addresses", allows_multiple_addresses)}) {
-      if (is_set || current_host.contains(key)) body[key] = is_set;
-    }
-    return body;
+  [[nodiscard]] Json describe_nvme_identity() const {
+    return {{"nqn", nqn},
+            {"allow_nqn_alone", allows_nqn_alone},
+            {"require_tls", requires_tls},
+            {"allow_multiple_addresses", allows_multiple_addresses}};
   }
   [[nodiscard]] Json describe_iscsi_identity() const {
     return {{"iqns", iqns}, {"allow_multiple_addresses", allows_multiple_addresses}};
@@ -123,13 +118,11 @@ Status request_host_file(const ApiCaller& api, const HostArguments& arguments,
 Status create_host(const ApiCaller& api, const HostArguments& arguments) {
   Json body = arguments.describe_nvme_identity();
   body["name"] = arguments.name;
-  // A manager of an earlier release refuses these members.
-  if (!arguments.iqns.empty()) body.update(arguments.describe_iscsi_identity());
+  body.update(arguments.describe_iscsi_identity());
   return request_host_file(api, arguments, {.method = "POST", .path = "/v1/hosts", .body = body});
 }
 
 Status rotate_credential(const ApiCaller& api, const HostArguments& arguments) {
-  // An overlap has its own path, which a manager of an earlier release refuses.
   return request_host_file(
       api, arguments,
       {.method = "POST",
@@ -156,10 +149,8 @@ Status export_host(const ApiCaller& api, const HostArguments& arguments) {
 }
 
 Status set_host_nqn(const ApiCaller& api, const HostArguments& arguments) {
-  const Result<Json> host = api.send_request("GET", arguments.get_path());
-  if (!host) return forward_error(host);
   return check_response(
-      api.send_request("PATCH", arguments.get_path(), arguments.describe_nvme_identity(*host)));
+      api.send_request("PATCH", arguments.get_path(), arguments.describe_nvme_identity()));
 }
 
 Status set_host_iqns(const ApiCaller& api, const HostArguments& arguments) {

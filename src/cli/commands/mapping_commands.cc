@@ -20,10 +20,9 @@ struct MappingArguments {
 };
 
 Result<Json> map_volume(const ApiCaller& api, const MappingArguments& arguments) {
-  Json body{{"read_only", arguments.is_read_only}};
-  // A manager of release 0.1.0 refuses the key.
-  if (arguments.allows_duplicate_writes) body["allow_duplicate_writes"] = true;
-  return api.send_request("PUT", arguments.get_mapping_path(), body);
+  return api.send_request("PUT", arguments.get_mapping_path(),
+                          {{"read_only", arguments.is_read_only},
+                           {"allow_duplicate_writes", arguments.allows_duplicate_writes}});
 }
 
 Result<Json> unmap_volume(const ApiCaller& api, const MappingArguments& arguments) {

@@ -87,23 +87,17 @@ Task<Result<VolumeDescription>> find_namespace(Runtime& runtime, const ClusterCo
   volume.pool = *pool;
   volume.id = contents->volumes(0).id();
   volume.identity = contents->volumes(0).identity();
-  if (!volume.identity.uuid().empty()) co_return volume;
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "pool {} runs release 0.1.0, so the path needs the cluster secret",
-                       pool->get_pool().name);
+  co_return volume;
 }
 
 Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& runtime,
                              const ClusterConfig& config) {
   const auto volume = co_await find_namespace(runtime, config, arguments->volume_name);
   if (!volume) co_return forward_error(volume);
-  // A host file cannot read the mailbox record, and lacks the secret that legacy UUIDs derive from.
-  if (arguments->is_json || volume->identity.uuid().empty()) {
+  if (arguments->is_json) {  // A host file cannot read the mailbox record.
     if (Status status = check_administrator(config); !status) co_return status;
   }
-  const std::string uuid = volume->identity.uuid().empty()
-                               ? derive_legacy_uuid(volume->pool, volume->id).to_text()
-                               : format_volume_uuid(volume->identity);
+  const std::string uuid = format_volume_uuid(volume->identity);
   const std::string path = format_nvme_device_path(uuid);
   if (arguments->is_json) {
     const PoolView view = co_await fetch_pool_view(runtime, volume->pool, kDefaultStatusTimeout);

@@ -58,11 +58,8 @@ Status fetch_snapshots(const ApiCaller& api, const std::string& volume_name, Jso
   while (true) {
     Result<Json> page = api.send_request("GET", "/v1/snapshots", Json::object(), parameters);
     if (!page) return forward_error(page);
-    for (Json& snapshot : page->at("snapshots")) {
-      // A manager of an earlier release ignores the parameters.
-      if (!volume_name.empty() && snapshot["volume"] != volume_name) continue;
+    for (Json& snapshot : page->at("snapshots"))
       listing["snapshots"].push_back(std::move(snapshot));
-    }
     Json& errors = listing["errors"];
     for (const Json& error : page->at("errors")) {
       if (std::find(errors.begin(), errors.end(), error) == errors.end()) errors.push_back(error);

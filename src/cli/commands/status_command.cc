@@ -150,7 +150,6 @@ void append_pool_notes(const Json& pool, Table& notes) {
                     "or reduce the host's queue depth",
                     name.get<std::string>()));
   }
-  // A manager of an earlier release reports no fences.
   const Json fences = pool.value("fences", Json::array());
   for (const Json& fence : fences) {
     add_note(

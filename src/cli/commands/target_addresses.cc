@@ -39,13 +39,10 @@ Status make_no_target_error(std::span<const PoolView> views, const TargetProtoco
   for (const PoolView& view : views) {
     for (size_t index = 0; index < kControllerCount; ++index) {
       if (find_running_value(view, index, protocol.address_key)) continue;
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "the cluster file has no {2} for {0}, which {1}; if {0} was "
-          "started with one, it listens there until it is restarted",
-          view.get_controller_name(index),
-          view.replies[index] ? "runs an older release that does not report it" : "does not answer",
-          protocol.address_key);
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the cluster file has no {1} for {0}, which does not answer; if {0} was "
+                        "started with one, it listens there until it is restarted",
+                        view.get_controller_name(index), protocol.address_key);
     }
   }
   return make_error(ErrorCode::kFailedPrecondition,

@@ -73,7 +73,6 @@ void print_volume_table(const Json& volumes) {
 
 void print_volume_details(const Json& volume) {
   print_volume_table(Json::array({volume}));
-  // A manager of release 0.1.0 reports none of these members.
   Table table{{"UUID", volume.value("uuid", "-")}};
   if (volume.contains("labels")) table.push_back({"LABELS", format_labels(volume)});
   for (const Json& group : volume.value("host_groups", Json::array())) {

@@ -121,7 +121,7 @@ std::optional<Duration> PartnerMonitor::get_failure_age(Epoch epoch) const {
 }
 
 // A reply well after the last echo shows that only datagrams are missing: a firewall drops them,
-// or the partner has restarted with a fixed timeout or an earlier release.
+// or the partner has restarted with a fixed timeout.
 bool PartnerMonitor::is_link_silent() const {
   return echo_.link_expiry_time &&
          last_reply_time_ < *echo_.link_expiry_time - (kMinAdaptivePeerTimeout / 2);

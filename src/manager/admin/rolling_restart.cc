@@ -151,11 +151,6 @@ class ControllerRestart {
     for (const PoolLocator& pool : controller_.pair_pools) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
       std::string problem = view.get_redundancy_problem();
-      if (problem.empty() && get_feature_level(view.record) < kMinMirrorFeatureLevel) {
-        problem =
-            "is served by release 0.1.0, which cannot be the mirror of a later release; "
-            "restart all nodes of its pair together";
-      }
       if (problem.empty() &&
           view.replies[controller_.controller_index]->incarnation() == old_incarnation_) {
         problem = "still has the old controller process";

@@ -29,10 +29,8 @@ struct Intent {
   Change::Kind kind{};
   std::string request_key;
   std::string nonce;  // Makes each stored intent unique.
-  std::vector<std::string> legacy_request_keys;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Intent, name, pool, kind, request_key, nonce,
-                                                legacy_request_keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Intent, name, pool, kind, request_key, nonce)
 
 std::string make_change_key(const std::string& request_id, const std::string& name) {
   return fmt::format("{}{}/{}", kRequestPrefix, request_id, name);
@@ -102,27 +100,6 @@ Result<bool> ChangeExecutor::is_change_applied(const std::string& name,
   const Result<NameState> state = read_unlocked_state(name, request_id, timeout);
   if (!state) return forward_error(state);
   return state->is_applied;
-}
-
-std::shared_ptr<void> ChangeExecutor::register_legacy_id(const std::string& request_id,
-                                                         const std::string& legacy_id) {
-  const std::scoped_lock lock(legacy_id_mutex_);
-  const auto entry = legacy_ids_.emplace(request_id, legacy_id);
-  return {nullptr, [this, entry](void*) {
-            const std::scoped_lock erase_lock(legacy_id_mutex_);
-            legacy_ids_.erase(entry);
-          }};
-}
-
-std::vector<std::string> ChangeExecutor::list_legacy_request_keys(const std::string& request_id,
-                                                                  const std::string& name) {
-  const std::string base_id = request_id.substr(0, request_id.find('/'));
-  const std::scoped_lock lock(legacy_id_mutex_);
-  std::set<std::string> keys;
-  for (auto [entry, end] = legacy_ids_.equal_range(base_id); entry != end; ++entry) {
-    keys.insert(make_change_key(entry->second + request_id.substr(base_id.size()), name));
-  }
-  return {keys.begin(), keys.end()};
 }
 
 Result<bool> ChangeExecutor::resolve_request(const std::string& request_id, Duration timeout) {
@@ -221,10 +198,9 @@ Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std:
                                                                       const std::string& request_id,
                                                                       Duration timeout) {
   const std::string request_key = make_change_key(request_id, name);
-  std::vector<std::string> keys{make_key(kIntentPrefix, name), kMembershipKey,
-                                make_key(kVolumePrefix, name), make_response_key(request_id),
-                                request_key};
-  std::ranges::copy(list_legacy_request_keys(request_id, name), std::back_inserter(keys));
+  const std::vector<std::string> keys{make_key(kIntentPrefix, name), kMembershipKey,
+                                      make_key(kVolumePrefix, name), make_response_key(request_id),
+                                      request_key};
   std::string awaited_intent;
   SteadyClock::time_point intent_deadline;
   while (true) {
@@ -305,8 +281,7 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
   const std::string intent_key = make_key(kIntentPrefix, change.name);
   const std::string intent =
       nlohmann::json(Intent{change.name, target.pool.get_pool().name, change.kind,
-                            state.request_key, generate_random_hex(8),
-                            list_legacy_request_keys(state.request_id, change.name)})
+                            state.request_key, generate_random_hex(8)})
           .dump();
   // Another pool may have the name, or the ID of an earlier run of a destructive request.
   const bool needs_every_name = change.choose_pool || is_destructive;
@@ -494,9 +469,7 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   const bool exists = find_volume_info(target->contents, intent.name) != nullptr;
   if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
                                                                    : Change::Kind::kDeletion))) {
-    const std::string unix_time = std::to_string(std::time(nullptr));
-    completion.writes[intent.request_key] = unix_time;
-    for (const std::string& key : intent.legacy_request_keys) completion.writes[key] = unix_time;
+    completion.writes[intent.request_key] = std::to_string(std::time(nullptr));
   }
   const Result<bool> is_committed = store_.commit_transaction(completion);
   return is_committed ? Status() : forward_error(is_committed);

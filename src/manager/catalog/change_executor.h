@@ -39,11 +39,6 @@ class ChangeExecutor {
   Result<bool> is_change_applied(const std::string& name, const std::string& request_id,
                                  Duration timeout);
 
-  // An earlier release derives legacy_id from the bytes of a request. Until the returned object is
-  // destroyed, the changes of request_id are also looked up and recorded under that ID.
-  [[nodiscard]] std::shared_ptr<void> register_legacy_id(const std::string& request_id,
-                                                         const std::string& legacy_id);
-
   // Resolves the intents of request_id, and then tells whether any of its changes was applied.
   Result<bool> resolve_request(const std::string& request_id, Duration timeout);
 
@@ -58,8 +53,6 @@ class ChangeExecutor {
  private:
   struct NameState;
 
-  std::vector<std::string> list_legacy_request_keys(const std::string& request_id,
-                                                    const std::string& name);
   Result<NameState> read_unlocked_state(const std::string& name, const std::string& request_id,
                                         Duration timeout);
   // Returns false if the change has certainly not been applied and must be attempted again.
@@ -101,8 +94,6 @@ class ChangeExecutor {
   PoolGateway& pools_;
   Catalog& catalog_;
   ChangeWitness& witness_;
-  std::mutex legacy_id_mutex_;
-  std::multimap<std::string, std::string> legacy_ids_;  // By request ID.
 };
 
 }  // namespace pairstore

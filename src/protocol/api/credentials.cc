@@ -38,7 +38,7 @@ std::map<std::string, std::string> derive_host_secrets(std::string_view cluster_
       {"nvme_secret", derive_nvme_secret(cluster_secret, host, HostKeyUse::kNvmeHost)},
       {"nvme_controller_secret",
        derive_nvme_secret(cluster_secret, host, HostKeyUse::kNvmeController)}};
-  if (has_iqn) {  // Gateways of earlier releases refuse these keys.
+  if (has_iqn) {
     secrets["iscsi_secret"] = derive_iscsi_secret(cluster_secret, host, HostKeyUse::kIscsiHost);
     secrets["iscsi_target_secret"] =
         derive_iscsi_secret(cluster_secret, host, HostKeyUse::kIscsiTarget);
