@@ -139,9 +139,13 @@ def count_flushes(path):
 
 
 def get_open_flags(process_id, path):
-    return [int(Path(f"/proc/{process_id}/fdinfo/{link.name}").read_text().split()[3], 8)
-            for link in Path(f"/proc/{process_id}/fd").iterdir()
-            if os.path.realpath(link) == str(path)]
+    flags = []
+    for link in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # The shelf has closed the descriptor.
+            if link.readlink() == path:
+                information = Path(f"/proc/{process_id}/fdinfo/{link.name}").read_text()
+                flags.append(int(information.split()[3], 8))
+    return flags
 
 
 def get_spare_metric(cluster):

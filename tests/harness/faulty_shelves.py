@@ -12,7 +12,7 @@ from typing import Any, Callable, Iterator, Optional, Sequence
 from fusepy import FUSE, Operations
 
 from harness.cluster import Cluster
-from harness.redundancy import wait_for_repair
+from harness.redundancy import get_faults_path, wait_for_repair
 from harness.waiting import wait_until
 
 Fault = tuple[Any, ...]  # The operation, path, offset and length.
@@ -93,7 +93,7 @@ def mount_faulty_shelves(cluster: Cluster, shelves: Sequence[str]
     def set_faults(shelf: str, faults: list[Fault]) -> None:
         temporary_path = cluster.directory.parent / "faults.new"
         temporary_path.write_text(json.dumps(faults))
-        temporary_path.replace(cluster.directory.parent / f"{shelf}.faults")
+        temporary_path.replace(get_faults_path(cluster, shelf))
 
     try:
         for shelf in shelves:
@@ -110,7 +110,7 @@ def mount_faulty_shelves(cluster: Cluster, shelves: Sequence[str]
                         __name__,
                         backing_directory,
                         mount_point,
-                        cluster.directory.parent / f"{shelf}.faults",
+                        get_faults_path(cluster, shelf),
                     ]
                 )
             )

@@ -1,3 +1,5 @@
+from pathlib import Path
+
 from harness.cluster import Cluster, JsonObject
 from harness.waiting import wait_until
 
@@ -16,9 +18,19 @@ def wait_for_redundancy(cluster: Cluster) -> None:
     wait_until(lambda: is_redundant(cluster.get_status()), "the cluster is fully redundant")
 
 
+def get_faults_path(cluster: Cluster, shelf: str) -> Path:
+    """The file exists if mount_faulty_shelves() has mounted shelf."""
+    return cluster.directory.parent / f"{shelf}.faults"
+
+
 def are_all_disks_online(cluster: Cluster) -> bool:
+    """The state `slow` is correct for an online disk of mount_faulty_shelves(), because its file
+    system in Python is several times slower than the other shelves'."""
     disks = cluster.list_disks()
-    return bool(disks) and all(disk["state"] == "online" for disk in disks)
+    return bool(disks) and all(
+        disk["state"] == "online"
+        or (disk["state"] == "slow" and get_faults_path(cluster, disk["shelf"]).exists())
+        for disk in disks)
 
 
 def is_repaired(cluster: Cluster) -> bool:
