@@ -1,5 +1,7 @@
 #include "record_check/load/workload.h"
 
+#include <algorithm>
+#include <optional>
 #include <random>
 #include <thread>
 
