@@ -24,8 +24,12 @@ constexpr Duration kShelfComparisonInterval = std::chrono::seconds(5);
 // only adds latency. A small ring allows less of a backlog. See journal/5002.
 constexpr uint64_t kMinForwardedBacklogBytes = 512 * kKiB;
 constexpr uint64_t kForwardedBacklogsPerRing = 32;
-// On a slow network, overlapping groups are a backlog too, although they hold fewer bytes.
+// On a slow network, fewer bytes are a backlog too: overlapping groups, or any write while writes
+// take several times as long as they can.
 constexpr Duration kMinForwardedLatency = std::chrono::milliseconds(2);
+constexpr int kQueuedLatencyFactor = 3;
+// A full link delays writes in bursts, which no mean predicts, and a hedge triples its load.
+constexpr int kPeakLatencyFactor = 2;
 constexpr int kForwardedHopCount = 2;
 
 }  // namespace
@@ -43,6 +47,7 @@ DiskLogWriter::DiskLogWriter(const NodeContext& node, ShelfReservation& reservat
       inherited_offset_(ring_.get_head().offset),
       spare_shelf_index_(reservation.get_epoch() % kQuorumShelfCount),
       write_latency_(kMinLagCheckInterval),
+      backlog_timeout_(kMinLagCheckInterval, kHedgeDuration, kPeakLatencyFactor),
       shelf_latencies_(kQuorumShelfCount, write_latency_),
       lag_timer_(clock_.create_timer([this] { check_for_lagging_shelf(); })) {}
 
@@ -77,7 +82,7 @@ void DiskLogWriter::write_group() {
   end_offset_ = ring_.get_head().offset;
   groups_.push_back({end_offset_, is_small});
   send_writes_to_all();
-  if (!lag_timer_->is_pending()) lag_timer_->start(write_latency_.get_timeout());
+  if (!lag_timer_->is_pending()) lag_timer_->start(get_write_timeout());
 }
 
 bool DiskLogWriter::can_start_group(bool is_small) const {
@@ -91,7 +96,7 @@ bool DiskLogWriter::can_start_group(bool is_small) const {
 }
 
 void DiskLogWriter::retry_failed_writes() {
-  supply_late_data(kForwardedHopCount * write_latency_.get_timeout());
+  supply_late_data(kForwardedHopCount * get_write_timeout());
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     ShelfLog& log = shelf_logs_[index];
     if (log.has_failed && log.pending_count == 0) log = {.durable_offset = log.durable_offset};
@@ -175,6 +180,25 @@ size_t DiskLogWriter::find_slowest_shelf() const {
   });
 }
 
+Duration DiskLogWriter::get_write_timeout() const {
+  return std::max(write_latency_.get_timeout(),
+                  backlog_timeout_.get_timeout(clock_.get_wake_time()));
+}
+
+bool DiskLogWriter::is_queueing() const {
+  const Duration latency = write_latency_.get_mean();
+  return latency >= kMinForwardedLatency && latency / kQueuedLatencyFactor >= min_write_latency_;
+}
+
+bool DiskLogWriter::has_backlog() const {
+  const uint64_t size_bytes = end_offset_ - durable_offset_;
+  return size_bytes >= std::min(kMinForwardedBacklogBytes,
+                                ring_.get_capacity() / kForwardedBacklogsPerRing) ||
+         (groups_.size() > 1 && write_latency_.get_mean() >= kMinForwardedLatency &&
+          size_bytes >= kMinPipelinedGroupSize) ||
+         is_queueing();
+}
+
 // Slowness of all shelves at once is no reason to add the spare's writes to their load.
 void DiskLogWriter::check_for_lagging_shelf() {
   const TimePoint now = clock_.get_time();
@@ -189,9 +213,9 @@ void DiskLogWriter::check_for_lagging_shelf() {
     hedge_end_time_.reset();
     spare_shelf_index_ = find_slowest_shelf();
   }
-  supply_late_data(kForwardedHopCount * write_latency_.get_timeout());
+  supply_late_data(kForwardedHopCount * get_write_timeout());
   send_writes_to_all();
-  if (is_running_ && !groups_.empty()) lag_timer_->start(write_latency_.get_timeout());
+  if (is_running_ && !groups_.empty()) lag_timer_->start(get_write_timeout());
 }
 
 // The shelf writes whichever copy of the data arrives first.
@@ -254,15 +278,8 @@ std::optional<size_t> DiskLogWriter::find_forwarding_peer(size_t shelf_index,
     return find_next_write_offset(index) == offset && !is_failing_[index] &&
            reservation_.get_shelf_state(index).value().can_forward_log();
   };
-  const uint64_t min_backlog_bytes =
-      std::min(kMinForwardedBacklogBytes, ring_.get_capacity() / kForwardedBacklogsPerRing);
-  const bool has_backlog =
-      end_offset_ - durable_offset_ >= min_backlog_bytes ||
-      (groups_.size() > 1 && write_latency_.get_mean() >= kMinForwardedLatency &&
-       end_offset_ - durable_offset_ >= kMinPipelinedGroupSize);
-  if (!has_backlog) return std::nullopt;
   // A hedge compares the shelves, which must then not depend on each other.
-  if (!may_forward_ || hedge_end_time_ || !can_forward(shelf_index) ||
+  if (!may_forward_ || !has_backlog() || hedge_end_time_ || !can_forward(shelf_index) ||
       forwarding_backoff_.is_suspended(clock_.get_wake_time())) {
     return std::nullopt;
   }
@@ -387,6 +404,8 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
         return other.durable_offset < end_offset;
       })) {
     write_latency_.add_sample(latency);
+    min_write_latency_ = std::min(min_write_latency_, latency);
+    if (is_queueing()) backlog_timeout_.record_latency(latency, clock_.get_wake_time());
   }
   while (!log.writes.empty() && log.writes.front().is_complete) {
     log.durable_offset = log.writes.front().end_offset;

@@ -6,6 +6,7 @@
 #include "ha/mirror/forwarding_backoff.h"
 #include "ha/mirror/log_request_sender.h"
 #include "ha/node_context.h"
+#include "runtime/adaptive_timeout.h"
 #include "runtime/latency_estimator.h"
 
 namespace pairstore {
@@ -94,6 +95,11 @@ class DiskLogWriter {
   // True if one of the two shelves that are written has a much higher latency than the other.
   [[nodiscard]] bool has_slow_shelf() const;
   [[nodiscard]] size_t find_slowest_shelf() const;
+  // Returns the time after which a write is unusually late.
+  [[nodiscard]] Duration get_write_timeout() const;
+  // True if writes spend most of their time in queues, such as that of a full link.
+  [[nodiscard]] bool is_queueing() const;
+  [[nodiscard]] bool has_backlog() const;
   void check_for_lagging_shelf();
   // Sends the data of each forwarded write that is older than timeout.
   void supply_late_data(Duration timeout);
@@ -144,6 +150,8 @@ class DiskLogWriter {
   // The fastest shelf's offset at the last check. A majority should have reached it by the next.
   uint64_t leading_offset_ = 0;
   LatencyEstimator write_latency_;
+  AdaptiveTimeout backlog_timeout_;  // Of the writes while is_queueing().
+  Duration min_write_latency_ = Duration::max();
   std::vector<LatencyEstimator> shelf_latencies_;  // By shelf.
   TimePoint next_comparison_time_;                 // Until then, has_slow_shelf() starts no hedge.
   uint64_t last_transfer_id_ = 0;

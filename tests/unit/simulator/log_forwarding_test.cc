@@ -10,6 +10,7 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
+using std::chrono_literals::operator""us;
 
 // A backlog by itself in the smallest ring.
 constexpr size_t kForwardedWriteSize = 64 * kKiB;
@@ -116,6 +117,49 @@ TEST_F(LogForwardingTest, ASmallWriteBehindABacklogIsForwardedToo) {
   EXPECT_TRUE(world.run_task(std::move(large_write)));
   EXPECT_EQ(count_probe("forwarding.write_sent"), 2);
   expect_recovery_without_shelf(get_source_index());
+}
+
+class QueuedLinkTest : public LogForwardingTest {
+ public:
+  void set_delay(size_t shelf_index, Duration delay) {
+    world.get_network()
+        .get_conditions(cluster.get_controller(0).get_machine(),
+                        cluster.get_shelf(shelf_index).get_machine(), NetworkPlane::kMain)
+        .delay = {delay, delay};
+  }
+  void set_delays(Duration delay) {
+    for (size_t index = 0; index < kQuorumShelfCount; ++index) set_delay(index, delay);
+  }
+};
+
+TEST_F(QueuedLinkTest, SmallWritesAreForwardedUntilTheQueueHasDrained) {
+  set_delays(5ms);
+  write_blocks(20, kBlockSize);
+  get_test_hooks().probe_counts.clear();
+  write_blocks(10, kBlockSize);
+  EXPECT_GE(count_probe("forwarding.write_sent"), 10);
+  set_delays(50us);
+  write_blocks(20, kBlockSize);
+  get_test_hooks().probe_counts.clear();
+  write_blocks(10, kBlockSize);
+  EXPECT_EQ(count_probe("forwarding.write_sent"), 0);
+}
+
+TEST_F(QueuedLinkTest, ADelayThatAllShelvesHaveRecentlyHadStartsNoHedge) {
+  set_delays(30ms);
+  write_blocks(10);
+  set_delays(50us);
+  write_blocks(100);
+  world.run_for(1s);
+  get_test_hooks().probe_counts.clear();
+  set_delay(get_source_index(), 30ms);
+  write_blocks(1);
+  EXPECT_EQ(count_probe("disk_log.hedged") + count_probe("forwarding.data_supplied"), 0);
+
+  set_delay(get_source_index(), 50us);
+  world.run_for(30s);
+  cluster.get_shelf(get_source_index()).get_process().freeze();
+  EXPECT_LT(write_blocks(3), 50ms);
 }
 
 TEST_F(LogForwardingTest, ShelvesThatCannotReachEachOtherCostAFewShortDelays) {
