@@ -38,6 +38,7 @@ enum class Feature : uint8_t {
   // The store.
   kFamilyRuns = 3,
   kMetadataRedundancy = 4,
+  kPageStamps = 5,
   kLostSectorMasks = 5,  // In location entries.
   kDataShelves = 5,
   kUnequalDisks = 5,   // Disks with different extent counts.
@@ -63,6 +64,7 @@ enum class Feature : uint8_t {
   kTokenRevocations = 5,  // In the mailbox record.
   kProtection = 5,  // Deleted volumes, locks, volume groups, schedules and snapshots' origins.
   kRemoteReplication = 5,
+  kCloneSources = 5,
 
   // Moves of volumes and pools.
   kPagedMoves = 3,

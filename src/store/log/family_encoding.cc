@@ -42,6 +42,7 @@ void encode_layer(LayerId layer_id, const Layer& layer, FamilyMessage& message) 
   encoded.set_predates_sweep(layer.predates_sweep);
   encoded.set_birth(layer.birth);
   encoded.set_data_blocks(layer.data_blocks);
+  encoded.set_stamp(layer.stamp);
   for (const BlockInterval& range : layer.zeroed_ranges) {
     encoded.add_zeroed_range_bounds(range.begin);
     encoded.add_zeroed_range_bounds(range.end);
@@ -60,7 +61,10 @@ FamilyMessage encode_layer_page(const LayerTable& layers, size_t page_index) {
         layer_id,          layer.parent_id, layer.volume_id,  layer.mapped_blocks,
         layer.entry_count, layer.birth,     layer.data_blocks};
     message.mutable_packed_layers()->Add(values.begin(), values.end());
+    message.add_packed_stamps(layer.stamp);
   }
+  if (std::ranges::all_of(message.packed_stamps(), std::logical_not()))
+    message.clear_packed_stamps();
   return message;
 }
 
@@ -72,21 +76,25 @@ void decode_layers(const FamilyMessage& message, LayerTable& layers) {
                 .entry_count = encoded.entry_count(),
                 .predates_sweep = encoded.predates_sweep(),
                 .birth = encoded.birth(),
-                .data_blocks = encoded.data_blocks()};
+                .data_blocks = encoded.data_blocks(),
+                .stamp = encoded.stamp()};
     const auto& bounds = encoded.zeroed_range_bounds();
     for (int index = 0; index + 1 < bounds.size(); index += 2) {
       layer.zeroed_ranges.push_back({bounds[index], bounds[index + 1]});
     }
     layers.insert_layer(encoded.layer_id(), std::move(layer));
   }
+  auto stamp = message.packed_stamps().begin();
   for (std::span values(message.packed_layers().data(), message.packed_layers_size());
        values.size() >= kValuesPerPackedLayer; values = values.subspan(kValuesPerPackedLayer)) {
-    layers.insert_layer(values[0], {.parent_id = static_cast<LayerId>(values[1]),
-                                    .volume_id = static_cast<VolumeId>(values[2]),
-                                    .mapped_blocks = values[3],
-                                    .entry_count = values[4],
-                                    .birth = static_cast<uint32_t>(values[5]),
-                                    .data_blocks = values[6]});
+    layers.insert_layer(values[0],
+                        {.parent_id = static_cast<LayerId>(values[1]),
+                         .volume_id = static_cast<VolumeId>(values[2]),
+                         .mapped_blocks = values[3],
+                         .entry_count = values[4],
+                         .birth = static_cast<uint32_t>(values[5]),
+                         .data_blocks = values[6],
+                         .stamp = stamp == message.packed_stamps().end() ? 0 : *stamp++});
   }
 }
 

@@ -477,6 +477,7 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
        .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_),
        .may_discard_bases = discarded_obstacle_ == LossObstacle::kPartialBlocks,
        .has_lost_sector_masks = supports_feature(batch.feature_level, Feature::kLostSectorMasks),
+       .has_page_stamps = supports_feature(batch.feature_level, Feature::kPageStamps),
        .has_several_batches = !batch.later_batches.empty(),
        .find_checksum = batch.find_checksum});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, prefetcher_,

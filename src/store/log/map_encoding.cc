@@ -48,6 +48,7 @@ void encode_tree(const TreeState& tree, proto::StoreManifest::Tree& message) {
   message.set_checksum(tree.root.pointer.checksum);
   message.set_level(tree.root.level);
   message.set_detach_count(tree.detach_count);
+  message.set_stamp(tree.stamp);
   for (const auto& [range, root, serial] : tree.get_detached()) {
     append_record(DetachedRecord{range, root.pointer.address, root.pointer.checksum,
                                  static_cast<uint16_t>(root.level), 0, serial},
@@ -65,6 +66,7 @@ TreeState decode_tree(const proto::StoreManifest::Tree& message) {
                         static_cast<uint32_t>(record.serial)});
   }
   tree.set_detached(std::move(subtrees));
+  tree.stamp = message.stamp();
   return tree;
 }
 

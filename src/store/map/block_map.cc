@@ -6,10 +6,8 @@ namespace {
 constexpr size_t kEntriesPerScan = 256;
 constexpr size_t kEntriesPerDifference = 2048;
 constexpr Duration kEntryScanCost(30);
-// In a family with more layers, a difference looks up only the layers that make it, if they are
-// few.
-constexpr size_t kMaxComparedLayerCount = 32;
-constexpr size_t kMaxNewerLayerCount = 8;
+// With more layers, one scan of a chunk's entries costs less than a lookup for each layer.
+constexpr size_t kMaxLayerLookupCount = 8;
 constexpr size_t kLeavesPerDifference = 1024;
 constexpr Duration kLayerLookupCost(500);
 constexpr Duration kLeafScanCost(2000);
@@ -112,8 +110,8 @@ Task<BlockMask> find_unlocated_blocks(const BufferedTree& locations, ChunkId chu
   co_return version.mask;
 }
 
-// Returns the layers with entries that the volume has on top of the base, by ascending ID, if they
-// are few and the base has no entries that the volume lacks. Consecutive snapshots are like that.
+// Returns the layers with entries that the volume has on top of the base, by ascending ID, if the
+// base has no entries that the volume lacks. An earlier snapshot of the volume is like that.
 std::optional<std::vector<LayerId>> list_newer_layers(const VolumeFamily& family,
                                                       VolumeId volume_id, VolumeId base_id) {
   std::array layer_ids{family.get_volume_layer_id(volume_id), family.get_volume_layer_id(base_id)};
@@ -121,11 +119,11 @@ std::optional<std::vector<LayerId>> list_newer_layers(const VolumeFamily& family
   const auto get_order = [&family](LayerId layer_id) {
     return layer_id == kNoLayer ? -1 : int{family.get_position(layer_id).order};
   };
-  for (size_t step = 0; layer_ids[0] != layer_ids[1]; ++step) {
+  while (layer_ids[0] != layer_ids[1]) {
     // The layer that is later in pre-order is not an ancestor of the other.
     const size_t side = get_order(layer_ids[0]) > get_order(layer_ids[1]) ? 0 : 1;
     const Layer& layer = family.get_layer(layer_ids[side]);
-    if (step == kMaxNewerLayerCount || !layer.zeroed_ranges.empty()) return std::nullopt;
+    if (!layer.zeroed_ranges.empty()) return std::nullopt;
     if (layer.entry_count > 0 && side == 1) return std::nullopt;
     if (layer.entry_count > 0) newer_ids.push_back(layer_ids[side]);
     layer_ids[side] = layer.parent_id;
@@ -134,31 +132,43 @@ std::optional<std::vector<LayerId>> list_newer_layers(const VolumeFamily& family
   return newer_ids;
 }
 
-// Returns the layers' entries in the chunks of the first leaf of keys, and removes those chunks
-// from keys. It reads no further leaves of a chunk than the layers' own.
+// Returns the key ranges that have the layers' entries of a chunk from first_key on.
+std::vector<KeyRange> list_layer_key_ranges(std::span<const LayerId> layer_ids, TreeKey first_key) {
+  const ChunkId chunk = get_key_chunk(first_key);
+  if (layer_ids.size() > kMaxLayerLookupCount) return {{first_key, first_key.get_group_end()}};
+  std::vector<KeyRange> ranges;
+  for (const LayerId layer_id : layer_ids) {
+    ranges.push_back({std::max(first_key, chunk.get_ownership_key(layer_id, 0)),
+                      chunk.get_ownership_key(layer_id + 1, 0)});
+  }
+  return ranges;
+}
+
+// Returns the layers' entries in the chunks of the first leaf of keys, or of the first subtree that
+// is older than min_stamp, and removes those chunks from keys.
 Task<Result<EntryVector>> scan_layer_entries(const BufferedTree& owners,
-                                             std::span<const LayerId> layer_ids, KeyRange& keys) {
-  Result<BufferedTree::LeafScan> leaf = co_await owners.scan_first_leaf(keys);
+                                             std::span<const LayerId> layer_ids, uint32_t min_stamp,
+                                             KeyRange& keys) {
+  Result<BufferedTree::LeafScan> leaf = co_await owners.scan_first_leaf(keys, min_stamp);
   if (!leaf) co_return forward_error(leaf);
   EntryVector entries = std::move(leaf->entries);
+  keys.begin = leaf->end;
+  if (leaf->end != keys.end && leaf->end.index != 0) {
+    for (const KeyRange layer_keys : list_layer_key_ranges(layer_ids, leaf->end)) {
+      const Result<EntryVector> scanned = co_await owners.scan(layer_keys);
+      if (!scanned) co_return forward_error(scanned);
+      entries.insert(entries.end(), scanned->begin(), scanned->end());
+    }
+    const ChunkId chunk = get_key_chunk(leaf->end);
+    keys.begin = ChunkId{chunk.family_id, chunk.chunk_index + 1}.get_key();
+  }
   std::erase_if(entries, [layer_ids](const TreeEntry& entry) {
     return !std::ranges::binary_search(layer_ids, get_ownership_layer_id(entry.key));
   });
-  keys.begin = leaf->end;
-  if (leaf->end == keys.end || leaf->end.index == 0) co_return entries;
-  const ChunkId chunk = get_key_chunk(leaf->end);
-  for (const LayerId layer_id : layer_ids) {
-    const KeyRange layer_keys{std::max(leaf->end, chunk.get_ownership_key(layer_id, 0)),
-                              chunk.get_ownership_key(layer_id + 1, 0)};
-    const Result<EntryVector> scanned = co_await owners.scan(layer_keys);
-    if (!scanned) co_return forward_error(scanned);
-    entries.insert(entries.end(), scanned->begin(), scanned->end());
-  }
-  keys.begin = ChunkId{chunk.family_id, chunk.chunk_index + 1}.get_key();
   co_return entries;
 }
 
-// Returns the difference that the layers make, without reading a chunk's other versions.
+// Returns the difference that the layers make, from the pages that were written since they exist.
 Task<Result<VolumeDifference>> find_layer_changes(PageStore& pages, const BlockMapState& state,
                                                   BlockRange range,
                                                   std::vector<LayerId> layer_ids) {
@@ -168,7 +178,9 @@ Task<Result<VolumeDifference>> find_layer_changes(PageStore& pages, const BlockM
   BlockInterval interval = get_block_interval(range);
   KeyRange keys = get_chunk_key_range(family_id, interval);
   uint64_t layer_entry_count = 0;
+  uint32_t min_stamp = UINT32_MAX;
   for (const LayerId layer_id : layer_ids) {
+    min_stamp = std::min(min_stamp, family.get_layer(layer_id).stamp);
     layer_entry_count += family.get_layer(layer_id).entry_count;
   }
   IntervalSet written;
@@ -179,11 +191,13 @@ Task<Result<VolumeDifference>> find_layer_changes(PageStore& pages, const BlockM
       interval.end = get_key_chunk(keys.begin).chunk_index * kBlocksPerChunk;
       break;
     }
-    const Result<EntryVector> entries = co_await scan_layer_entries(owners, layer_ids, keys);
+    const Result<EntryVector> entries =
+        co_await scan_layer_entries(owners, layer_ids, min_stamp, keys);
     if (!entries) co_return forward_error(entries);
     found_count += entries->size();
     co_await pages.get_slicer().reserve_time(
-        kLeafScanCost + (kLayerLookupCost * (layer_ids.size() + entries->size())));
+        kLeafScanCost +
+        (kLayerLookupCost * (std::min(layer_ids.size(), kMaxLayerLookupCount) + entries->size())));
     for (EntrySpan rest = *entries; !rest.empty();) {
       const uint64_t chunk_index = get_key_chunk(rest.front().key).chunk_index;
       const ChunkOwnership ownership(family, consume_chunk_entries(rest));
@@ -209,9 +223,7 @@ std::optional<std::vector<LayerId>> plan_layer_comparison(const BlockMapState& s
   if (!volume || !base || *volume != *base || state.ownership_tree.detached) {
     return std::nullopt;
   }
-  const VolumeFamily& family = *state.families.at(*volume);
-  if (family.get_layers().size() <= kMaxComparedLayerCount) return std::nullopt;
-  return list_newer_layers(family, volume_id, base_id);
+  return list_newer_layers(*state.families.at(*volume), volume_id, base_id);
 }
 
 }  // namespace

@@ -112,6 +112,7 @@ VolumeFamily& BlockMapWriter::get_mutable_family(FamilyId family_id) {
     state_.families.at(family_id) = FamilyHandle(family);
   }
   family->set_birth(owners_.get_state().detach_count);
+  family->set_stamp(owners_.get_state().stamp);
   return *family;
 }
 
@@ -132,6 +133,7 @@ Task<Result<EntryVector>> BlockMapWriter::scan_owners(KeyRange keys, size_t entr
 }
 
 Task<Status> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> operations) {
+  if (options_.has_page_stamps && !operations.empty()) owners_.advance_stamp();
   while (!operations.empty()) {
     const auto prefix = operations.first(std::min(operations.size(), kMaxDeletionRunLength));
     const size_t run_length =

@@ -43,6 +43,7 @@ class BlockMapWriter {
     bool may_discard_bases = false;
     // Partial blocks without a base may leave a large table, for location entries with a mask.
     bool has_lost_sector_masks = false;
+    bool has_page_stamps = false;  // Otherwise the ownership tree's stamp stays as it is.
     // write_blocks() is called more than once, so that ChunkTips can save scans.
     bool has_several_batches = false;
     std::function<uint32_t(const std::byte*)> find_checksum;  // See CheckpointBatch.

@@ -31,6 +31,9 @@ struct Layer {
   uint32_t birth = 0;
   // In its own ownership entries. Too low if format version 1, which lacks this count, wrote some.
   uint64_t data_blocks = 0;
+  // TreeState::stamp of the ownership tree when the layer was created. No page with a lower one has
+  // an entry of the layer.
+  uint32_t stamp = 0;
 };
 
 // The layers of a family, by ID. A copy shares its pages until they change.

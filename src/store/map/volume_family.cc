@@ -185,7 +185,8 @@ LayerId VolumeFamily::add_layer(LayerId parent_id, VolumeId volume_id) {
   layers_.insert_layer(layer_id, Layer{.parent_id = parent_id,
                                        .volume_id = volume_id,
                                        .mapped_blocks = mapped_blocks,
-                                       .birth = birth_});
+                                       .birth = birth_,
+                                       .stamp = stamp_});
   return layer_id;
 }
 

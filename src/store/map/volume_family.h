@@ -79,6 +79,8 @@ class VolumeFamily {
 
   // Sets Layer::birth for the layers that are added from now on.
   void set_birth(uint32_t birth) { birth_ = birth; }
+  // Sets their Layer::stamp.
+  void set_stamp(uint32_t stamp) { stamp_ = stamp; }
   // Returns the volume's layer, after giving it a new one if it was born before min_birth.
   LayerId renew_volume_layer(VolumeId volume_id, uint32_t min_birth);
   // source_id is in the family. target_id is not.
@@ -126,6 +128,7 @@ class VolumeFamily {
   std::optional<uint64_t> used_blocks_ = 0;
   bool needs_recount_ = false;
   uint32_t birth_ = 0;
+  uint32_t stamp_ = 0;
   LayerId min_free_layer_id_ = 1;  // All lower IDs are in use.
   std::shared_ptr<DerivedState> derived_;
 };

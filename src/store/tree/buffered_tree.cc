@@ -172,10 +172,16 @@ bool BufferedTree::try_scan_cached(KeyRange range, EntryVector& entries) const {
   return true;
 }
 
-Task<Result<BufferedTree::LeafScan>> BufferedTree::scan_first_leaf(KeyRange range) const {
+Task<Result<BufferedTree::LeafScan>> BufferedTree::scan_first_leaf(KeyRange range,
+                                                                   uint32_t min_stamp) const {
   PathSearch search{.range = range, .page = state_.root};
-  const Status status = co_await search_path(search, 0);
-  if (!status) co_return forward_error(status);
+  while (search.page.pointer.address != 0) {
+    const Result<SharedPage> page = co_await pages_.load_page(
+        search.page.pointer, options_.get_cache_priority(search.page.level));
+    if (!page) co_return forward_error(page);
+    if ((*page)->stamp < min_stamp) break;
+    search_page(search, **page);
+  }
   remove_tombstones(search.entries);
   co_return LeafScan{std::move(search.entries), search.range.end};
 }

@@ -53,8 +53,9 @@ class BufferedTree {
   // with unspecified entries, unless the pages of range are cached and no subtree is detached.
   bool try_scan_cached(KeyRange range, EntryVector& entries) const;
   // Returns the values in the part of range that its first leaf covers, which can end within a
-  // group. Ignores pending updates and detached pages.
-  Task<Result<LeafScan>> scan_first_leaf(KeyRange range) const;
+  // group. Ignores pending updates and detached pages. A page with a stamp below min_stamp counts
+  // as an empty leaf.
+  Task<Result<LeafScan>> scan_first_leaf(KeyRange range, uint32_t min_stamp = 0) const;
   // Returns the newest value or tombstone of key. Reads no page below the one that has it.
   Task<Result<std::optional<TreeEntry>>> find_entry(TreeKey key,
                                                     ScanDepth depth = ScanDepth::kAllPages) const;
@@ -69,6 +70,7 @@ class BufferedTree {
   // omits what is below an unreadable page.
   Task<PageListing> list_pages_at(TreeKey key) const;
 
+  void advance_stamp() { state_.stamp += state_.stamp == UINT32_MAX ? 0 : 1; }
   void put(TreeEntry entry);
   void erase(TreeKey key) { put({key}); }
   // If the tree still uses the page, the next flush() writes it again. Returns whether it does.

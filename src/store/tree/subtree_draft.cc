@@ -42,6 +42,7 @@ Task<Result<TreeUpdater::Node>> TreeUpdater::update_subtree_on_thread(TreeEntry 
                                                                       EntrySpan relocations) {
   DraftRequest request{.options = options_,
                        .shape = shape_,
+                       .stamp = state_.stamp,
                        .reference = reference,
                        .upper_bound = upper_bound,
                        .level = level,
@@ -62,7 +63,7 @@ Task<Result<TreeUpdater::Node>> TreeUpdater::update_subtree_on_thread(TreeEntry 
 Task<Result<TreeUpdater::Draft>> TreeUpdater::make_draft(PageStore& pages,
                                                          const DraftRequest& request) {
   Draft draft;
-  TreeState state;
+  TreeState state{.stamp = request.stamp};
   const auto on_replaced = [&draft](const TreeEntry& entry) {
     draft.replaced_entries.push_back(entry);
   };

@@ -64,7 +64,7 @@ struct TreePage {
   uint32_t level;  // 0 for a leaf.
   uint32_t child_count;
   uint32_t entry_count;
-  uint32_t reserved;
+  uint32_t stamp;  // TreeState::stamp when it was written, so no page below it has a higher one.
   std::array<TreeEntry, kPageSlotCount> slots;
 
   [[nodiscard]] EntrySpan get_children() const { return std::span(slots).first(child_count); }

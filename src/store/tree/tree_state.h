@@ -21,6 +21,8 @@ struct TreeState {
   // By ascending serial: where ranges overlap, the later subtree has the newer entries. Null if
   // there is none.
   std::shared_ptr<const DetachedSubtrees> detached;
+  // Never decreases. An entry is only in pages that have at least the stamp of its update.
+  uint32_t stamp = 0;
 
   [[nodiscard]] std::span<const DetachedSubtree> get_detached() const {
     return detached ? std::span(*detached) : std::span<const DetachedSubtree>();

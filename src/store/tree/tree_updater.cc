@@ -13,10 +13,11 @@ constexpr Duration kPageWriteCost(2000);
 constexpr Duration kBufferUpdateCost(5);
 constexpr Duration kLeafUpdateCost(100);  // Mostly the replacement handler.
 
-std::shared_ptr<TreePage> build_page(uint32_t level, EntrySpan children, EntrySpan entries) {
+std::shared_ptr<TreePage> build_page(uint32_t level, uint32_t stamp, EntrySpan children,
+                                     EntrySpan entries) {
   PAIRSTORE_CHECK(children.size() + entries.size() <= kPageSlotCount);
   auto page = std::make_shared_for_overwrite<TreePage>();
-  page->reserved = 0;
+  page->stamp = stamp;
   page->level = level;
   page->child_count = children.size();
   page->entry_count = entries.size();
@@ -88,7 +89,7 @@ Task<Result<TreeUpdater::Node>> TreeUpdater::load_node(TreeEntry reference, Tree
       co_return forward_error(page);
     }
   }
-  if (!page || !*page) page = build_page(level, {}, {});
+  if (!page || !*page) page = build_page(level, state_.stamp, {}, {});
   TimeSlicer& slicer = pages_.get_slicer();
   co_await slicer.reserve_time(kPageLoadCost +
                                (level == 0 ? kLeafUpdateCost : kBufferUpdateCost) * updates.size());
@@ -250,8 +251,9 @@ Task<Status> TreeUpdater::write_node(const Node& node, EntryVector& references) 
     co_await pages_.get_slicer().reserve_time(kPageWriteCost);
     range = {.begin = range.end};
     if (index < page_count) range.end = items[index * items.size() / page_count].key;
-    std::shared_ptr<TreePage> page = build_page(node.level, select_entries(node.children, range),
-                                                select_entries(node.entries, range));
+    std::shared_ptr<TreePage> page =
+        build_page(node.level, state_.stamp, select_entries(node.children, range),
+                   select_entries(node.entries, range));
     written_slot_count += page->child_count + page->entry_count;
     const BlockTag tag = make_block_tag(options_.page_kind, range.begin);
     const Result<BlockPointer> pointer =

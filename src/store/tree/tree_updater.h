@@ -68,6 +68,7 @@ class TreeUpdater {
   struct DraftRequest {
     TreeOptions options;
     TreeShape shape;
+    uint32_t stamp;
     TreeEntry reference;
     TreeKey upper_bound;
     uint32_t level;

@@ -198,9 +198,10 @@ class ManyChunksTest : public LogStoreFixture {
   static constexpr uint64_t kChunkCount = 12'000;
   static constexpr VolumeId kLastSnapshotId = 41;
 
-  ManyChunksTest()
+  explicit ManyChunksTest(FeatureLevel level = kSupportedFeatureLevel)
       : LogStoreFixture(make_pool_config(128 * kMiB), 1,
                         {.max_leaf_entries = 10, .max_children = 4}) {
+    feature_level_ = level;
     write_blocks(list_blocks({1, 0, kChunkCount * kBlocksPerChunk}, kBlocksPerChunk));
     for (VolumeId snapshot_id = 2; snapshot_id <= kLastSnapshotId; ++snapshot_id) {
       Changes changes{.volume_operations = {{snapshot_id, 1}},
@@ -218,8 +219,17 @@ class ManyChunksTest : public LogStoreFixture {
   }
 };
 
-TEST_F(ManyChunksTest, PagedComparisonsMatchTheModel) {
-  EXPECT_LT(get_compared_block_count(), kChunkCount * kBlocksPerChunk);
+// With page stamps, a comparison of few changes skips most leaves, and needs no second page.
+class PagedComparisonTest : public ManyChunksTest, public testing::WithParamInterface<bool> {
+ protected:
+  PagedComparisonTest()
+      : ManyChunksTest(get_required_level(Feature::kPageStamps) - (GetParam() ? 0 : 1)) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(HasStamps, PagedComparisonTest, testing::Bool());
+
+TEST_P(PagedComparisonTest, PagedComparisonsMatchTheModel) {
+  EXPECT_EQ(get_compared_block_count() < kChunkCount * kBlocksPerChunk, !GetParam());
   for (VolumeId snapshot_id = 3; snapshot_id <= kLastSnapshotId; snapshot_id += 4) {
     expect_model_difference(snapshot_id, snapshot_id - 1);
     expect_model_difference(snapshot_id + 2, snapshot_id - 1);
@@ -227,6 +237,36 @@ TEST_F(ManyChunksTest, PagedComparisonsMatchTheModel) {
   write_blocks(list_blocks({1, 1, 3000 * kBlocksPerChunk}, kBlocksPerChunk));
   EXPECT_LT(get_compared_block_count(), 3000 * kBlocksPerChunk);
   expect_model_difference(1, kLastSnapshotId);
+}
+
+TEST_F(ManyChunksTest, ComparisonReadsOnlyThePagesNearTheChanges) {
+  commit_changes({.volume_operations = {{kLastSnapshotId + 1, 1}}});
+  // The intermediate snapshots give the difference more layers than are looked up one by one.
+  for (VolumeId index = 2; index < 12; ++index) {
+    commit_changes({.volume_operations = {{kLastSnapshotId + index, 1}},
+                    .written_blocks = {{1, index}, {1, (kChunkCount - index) * kBlocksPerChunk}}});
+  }
+  reopen_store();
+  const uint64_t initial_count = disks_.get_counters().read_count;
+  const VolumeDifference difference =
+      bed_.run_task(store_->compare_volumes({1, 0, kVolumeBlocks}, kLastSnapshotId + 1)).value();
+  // The map has over 1,200 leaves.
+  EXPECT_LT(disks_.get_counters().read_count - initial_count, 200);
+  EXPECT_EQ(difference.end_block, kVolumeBlocks);
+  EXPECT_EQ(difference.written_ranges.size(), 11);
+  expect_model_difference(1, kLastSnapshotId + 1);
+}
+
+TEST_F(LogStoreFixture, ComparisonSpansTheIntroductionOfPageStamps) {
+  feature_level_ = get_required_level(Feature::kPageStamps) - 1;
+  for (VolumeId snapshot_id = 2; snapshot_id < 8; ++snapshot_id) {
+    if (snapshot_id == 5) feature_level_ = kSupportedFeatureLevel;
+    commit_changes({.volume_operations = {{snapshot_id, 1}}});
+    write_blocks(choose_blocks({1, 0, 100'000 * kBlocksPerChunk}, 200));
+  }
+  for (VolumeId snapshot_id = 2; snapshot_id < 8; ++snapshot_id) {
+    expect_model_difference(1, snapshot_id);
+  }
 }
 
 TEST_F(ManyChunksTest, ComparisonEndsAtTheLastEntryOfTheLayers) {
