@@ -58,8 +58,9 @@ def measure_load(east: Cluster, arguments: argparse.Namespace, is_replicated: bo
                       skewed=True, keep_data=True, threads=2, duration="1h") as bench:
         while bench.get_elapsed_seconds() < arguments.duration:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
+            replication = read_replication(east)  # Both loads have the cost of this command.
             if is_replicated:
-                lags.append(read_replication(east)["lag_seconds"])
+                lags.append(replication["lag_seconds"])
         report = bench.stop()
     writes = report["write"]
     text = (f"{writes['per_second']:.0f} writes/s, p50 {writes['p50_us']:.0f} us, "

@@ -40,7 +40,7 @@ class RangeCopier {
   uint64_t buffered_bytes_ = 0;
   CopyChannel::BusyToken busy_token_;  // Held while request_count_ is not 0.
   uint64_t bytes_per_second_ = 0;
-  RateLimiter rate_limiter_{/*burst_duration=*/std::chrono::milliseconds(10)};
+  RateLimiter rate_limiter_{/*burst_duration=*/std::chrono::milliseconds(2)};
   LifetimeGuard lifetime_;
 };
 

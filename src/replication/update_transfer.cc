@@ -16,6 +16,11 @@ using proto::ReplicationState;
 constexpr Duration kProgressInterval = std::chrono::seconds(3);
 // The progress is saved only between two steps.
 constexpr uint64_t kTransferStepBytes = 2 * kMiB;
+// The hosts' requests queue behind the reads of an update, so it is spread over this share of the
+// interval. The bounds keep that from adding much to the lag.
+constexpr double kPacedIntervalShare = 0.6;
+constexpr double kMaxPacedSeconds = 3;
+constexpr uint64_t kMinPacedBytesPerSecond = 16 * kMiB;
 
 ReplicationCommand::BeginUpdate plan_update(const UpdateTransfer& transfer) {
   const ReplicationState& remote = transfer.remote.get_state();
@@ -70,12 +75,12 @@ class UpdateSender {
         plan_(plan_update(transfer)),
         control_(transfer.remote.pool->get_control()),
         copier_(transfer.clock, transfer.remote.pool->get_channel(),
-                [&transfer](uint64_t length) { transfer.on_copied(length); }) {
-    copier_.limit_rate(transfer.local.membership().max_bytes_per_second());
-  }
+                [&transfer](uint64_t length) { transfer.on_copied(length); }) {}
 
   Task<Status> send_update() {
     Status status = co_await open_update();
+    if (status) status = co_await read_logged_changes();
+    copier_.limit_rate(choose_rate());
     for (int index = 0; status && index < plan_.volumes_size(); ++index) {
       status = co_await copy_volume(index);
     }
@@ -121,26 +126,57 @@ class UpdateSender {
     co_return Status();
   }
 
+  // Returns 0 for a volume that is copied whole.
+  [[nodiscard]] VolumeId find_base_id(int index) const {
+    const proto::ReplicatedVolume& volume = plan_.volumes(index);
+    if (!volume.has_base()) return 0;
+    return find_image(find_point(transfer_.local, plan_.base_point_id()), volume)->id();
+  }
+
+  Task<Status> read_logged_changes() {
+    logged_changes_.resize(plan_.volumes_size());
+    for (int index = 0; index < plan_.volumes_size(); ++index) {
+      const VolumeId base_id = find_base_id(index);
+      if (base_id == 0) continue;
+      const VolumeId snapshot_id = transfer_.point.images(index).id();
+      auto logged = co_await read_change_log(transfer_.local_client, snapshot_id, base_id);
+      if (!logged) co_return forward_error(logged);
+      if (!*logged) continue;
+      for (RangeSet* ranges : {&(*logged)->zeroed_ranges, &(*logged)->written_ranges}) {
+        ranges->remove_range(0, progress_.copied_offsets(index));
+        ranges->remove_range(plan_.volumes(index).size_bytes(), UINT64_MAX);
+      }
+      logged_changes_[index] = std::move(*logged);
+    }
+    co_return Status();
+  }
+
+  // Returns bytes per second, or 0 for no limit. An update of unknown size is not paced, nor is the
+  // last one, for which the hosts of the other site wait.
+  [[nodiscard]] uint64_t choose_rate() const {
+    const proto::ReplicationMembership& membership = transfer_.local.membership();
+    const uint64_t max_rate = membership.max_bytes_per_second();
+    uint64_t total_bytes = 0;
+    for (const std::optional<ChangeSet>& changes : logged_changes_) {
+      if (!changes || plan_.point().is_final()) return max_rate;
+      total_bytes += changes->written_ranges.get_total_length();
+    }
+    const double seconds = std::min(
+        kPacedIntervalShare * static_cast<double>(membership.interval_seconds()), kMaxPacedSeconds);
+    const uint64_t rate = std::max(
+        static_cast<uint64_t>(static_cast<double>(total_bytes) / seconds), kMinPacedBytesPerSecond);
+    return max_rate == 0 ? rate : std::min(rate, max_rate);
+  }
+
   // Returns once its last request has been submitted.
   Task<Status> copy_volume(int index) {
     const proto::ReplicatedVolume& volume = plan_.volumes(index);
-    const VolumeId snapshot_id = transfer_.point.images(index).id();
-    const VolumeId base_id =
-        volume.has_base()
-            ? find_image(find_point(transfer_.local, plan_.base_point_id()), volume)->id()
-            : 0;
-    if (base_id != 0) {
-      auto logged = co_await read_change_log(transfer_.local_client, snapshot_id, base_id);
-      if (!logged) co_return forward_error(logged);
-      if (*logged) {
-        record_probe("replication.log_read");
-        for (RangeSet* ranges : {&(*logged)->zeroed_ranges, &(*logged)->written_ranges}) {
-          ranges->remove_range(0, progress_.copied_offsets(index));
-          ranges->remove_range(volume.size_bytes(), UINT64_MAX);
-        }
-        co_return co_await copy_changes(index, **logged, volume.size_bytes());
-      }
+    if (std::optional<ChangeSet>& logged = logged_changes_[index]) {
+      record_probe("replication.log_read");
+      co_return co_await copy_changes(index, *logged, volume.size_bytes());
     }
+    const VolumeId snapshot_id = transfer_.point.images(index).id();
+    const VolumeId base_id = find_base_id(index);
     record_probe("replication.snapshots_compared");
     const auto start_comparison = [&](uint64_t offset) {
       return offset < volume.size_bytes()
@@ -194,7 +230,8 @@ class UpdateSender {
   ReplicationCommand::BeginUpdate plan_;
   PoolClient& control_;
   RangeCopier copier_;
-  ReplicationCommand::UpdateProgress progress_;  // Of the submitted requests.
+  std::vector<std::optional<ChangeSet>> logged_changes_;  // Parallel to the volumes of plan_.
+  ReplicationCommand::UpdateProgress progress_;           // Of the submitted requests.
   TimePoint save_time_;
   std::optional<Task<Status>> saving_;
 };

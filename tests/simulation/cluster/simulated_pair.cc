@@ -5,7 +5,8 @@
 namespace pairstore::simulation {
 
 SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
-                             uint64_t journal_size_bytes, const std::string& site_name)
+                             uint64_t journal_size_bytes, const std::string& site_name,
+                             uint32_t controller_core_count)
     : administrator_process(world.add_process(name + "-administrator")),
       config(world.retain_value(make_cluster_config(capacity_bytes))) {
   config.secret += site_name;
@@ -22,7 +23,8 @@ SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t cap
   for (size_t index = 0; index < kControllerCount; ++index) {
     const PoolNodeOptions options{.pool = get_pool(),
                                   .controller_index = index,
-                                  .master_key = std::string(32, 'k') + site_name};
+                                  .master_key = std::string(32, 'k') + site_name,
+                                  .core_count = controller_core_count};
     controllers.emplace_back(world, options).power_on();
   }
   connect_administrator();

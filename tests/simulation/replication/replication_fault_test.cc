@@ -11,11 +11,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kReplicationSeedCount = 16;
+constexpr int kLaneSeedCount = 4;
 constexpr int kEventsPerSeed = 12;
 
 class ReplicationFaultRun : public TwoSites {
  public:
-  explicit ReplicationFaultRun(uint64_t seed) : TwoSites(seed) {}
+  explicit ReplicationFaultRun(uint64_t seed, uint32_t core_count = 0)
+      : TwoSites(seed, /*pairs_per_site=*/1, /*capacity_bytes=*/32 * kMiB, core_count) {}
 
   void run_events() {
     write_randomly(east, 100);
@@ -217,6 +219,18 @@ TEST_P(ReplicationFaultTest, ReplicaIsAlwaysAStateOfTheSource) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationFaultTest, testing::Range(0, kReplicationSeedCount));
+
+class LaneFaultTest : public testing::TestWithParam<int> {};
+
+TEST_P(LaneFaultTest, ReplicaIsAlwaysAStateOfTheSource) {
+  const uint64_t seed =
+      (uint64_t{1} << 32U) + (GTEST_FLAG_GET(random_seed) * kLaneSeedCount) + GetParam();
+  const uint64_t& copy_count = get_test_hooks().probe_counts["replication.lane_used"] = 0;
+  ReplicationFaultRun(seed, /*core_count=*/12).run_events();
+  EXPECT_GT(copy_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaneFaultTest, testing::Range(0, kLaneSeedCount));
 
 }  // namespace
 }  // namespace pairstore::simulation

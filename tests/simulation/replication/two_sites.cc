@@ -72,10 +72,11 @@ testing::AssertionResult WriteHistory::check_contents(const GroupContents& conte
 }
 
 SimulatedSite::SimulatedSite(World& world, std::string name, size_t pair_count,
-                             uint64_t capacity_bytes)
+                             uint64_t capacity_bytes, uint32_t core_count)
     : world_(world), name_(std::move(name)) {
   for (size_t index = 0; index < pair_count; ++index) {
-    pairs.emplace_back(world, fmt::format("{}{}", name_, index), capacity_bytes, 8 * kMiB, name_);
+    pairs.emplace_back(world, fmt::format("{}{}", name_, index), capacity_bytes, 8 * kMiB, name_,
+                       core_count);
   }
 }
 
@@ -220,10 +221,11 @@ void SimulatedSite::wait_until_in_sync() {
   EXPECT_TRUE(is_in_sync());
 }
 
-TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes)
+TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes,
+                   uint32_t core_count)
     : world(seed),
-      east(world, "east", pairs_per_site, capacity_bytes),
-      west(world, "west", pairs_per_site, capacity_bytes) {
+      east(world, "east", pairs_per_site, capacity_bytes, core_count),
+      west(world, "west", pairs_per_site, capacity_bytes, core_count) {
   spdlog::set_level(spdlog::level::err);
   visit_links([this](Machine& first, Machine& second) {
     world.get_network().get_conditions(first, second).delay = {39ms, 41ms};

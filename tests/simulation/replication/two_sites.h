@@ -40,7 +40,8 @@ class WriteHistory {
 // A cluster whose pairs are reached without a manager.
 class SimulatedSite {
  public:
-  SimulatedSite(World& world, std::string name, size_t pair_count, uint64_t capacity_bytes);
+  SimulatedSite(World& world, std::string name, size_t pair_count, uint64_t capacity_bytes,
+                uint32_t core_count);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // Returns the pair that has the volumes, or will probably get them.
@@ -84,7 +85,7 @@ class SimulatedSite {
 class TwoSites {
  public:
   explicit TwoSites(uint64_t seed = 1, size_t pairs_per_site = 1,
-                    uint64_t capacity_bytes = 32 * kMiB);
+                    uint64_t capacity_bytes = 32 * kMiB, uint32_t core_count = 0);
 
   Status create_replication(uint64_t interval_seconds = 1, uint64_t max_bytes_per_second = 0);
   void set_sites_cut(bool is_cut);
