@@ -20,6 +20,24 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/process:
+    get:
+      summary: Describe the process of this manager
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/process/restart:
+    post:
+      summary: Begin to check this manager's program file, and then to execute it
+      x-role: operator
+      responses:
+        '200':
+          description: The process before its restart
+          content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/routes:
     get:
       summary: List the routes that this manager serves
@@ -163,6 +181,22 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewClone'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/refresh:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Replace the contents of a clone by another snapshot of its origin
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CloneRefresh'}}}
       responses:
         '200':
           description: Success
@@ -1098,6 +1132,15 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterStatus'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/balance:
+    get:
+      summary: Plan the moves that relieve nearly full pools and overloaded pairs
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/BalancePlan'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/host-paths:
     get:
       summary: The document of `pairstore host paths --json`. See host-paths.md.
@@ -1215,7 +1258,7 @@ components:
                  read_only, limit_exceeded, no_space, unavailable, timeout, internal]
         message: {type: string}
     ClusterStatus:
-      description: The document of `pairstore status --json` (cli.md), with cumulative counters.
+      description: The document of `pairstore status --json` (cli.md), with cumulative counters and without managers.
       type: object
       required: [controllers, shelves, pairs, pools, load, latency_bounds_seconds]
       properties:
@@ -1227,6 +1270,18 @@ components:
           description: The upper bound of each latency bucket but the last.
           type: array
           items: {type: number}
+    BalancePlan:
+      type: object
+      required: [moves, unresolved, notes]
+      properties:
+        moves:
+          description: Start each with POST /v1/moves.
+          type: array
+          items:
+            type: object
+            required: [volumes, source_pair, source, destination, size_bytes, survivor_load, reason]
+        unresolved: {type: array, items: {type: string}, description: The pools and pairs that no move relieves.}
+        notes: {type: array, items: {type: string}, description: The pairs that are left out.}
     EventList:
       type: object
       required: [events, errors]
@@ -1333,6 +1388,14 @@ components:
           properties:
             name: {type: string}
             role: {type: string, enum: [source, demoted, replica]}
+        origin:
+          type: object
+          description: What a clone was created or last refreshed from.
+          required: [name, uuid, time]
+          properties:
+            name: {type: string}
+            uuid: {type: string, format: uuid}
+            time: {type: string, format: date-time}
         deleted: {type: string, format: date-time, description: Only in a deleted volume}
         retained_until: {type: string, format: date-time, description: Only in a deleted volume}
     VolumeList:
@@ -1586,6 +1649,24 @@ components:
       required: [name]
       properties:
         name: {type: string}
+    CloneRefresh:
+      type: object
+      additionalProperties: false
+      required: [from]
+      properties:
+        from: {type: string, description: VOLUME@SNAPSHOT}
+        through: {type: string, description: 'If that is in another pool: an unmodified clone of it that was moved to this one'}
+        force: {type: boolean, description: Fences the writers.}
+        dry_run: {type: boolean, description: Only checks that the snapshot is of the origin.}
+    Process:
+      type: object
+      required: [name, version, start_id, failed_restart_count, restart_failure]
+      properties:
+        name: {type: string}
+        version: {type: string}
+        start_id: {type: string, description: Changes with each restart.}
+        failed_restart_count: {type: integer, description: Restarts whose startup check has failed.}
+        restart_failure: {type: string, description: The error of the last of those.}
     VolumeDeletion:
       type: object
       additionalProperties: false
@@ -1728,6 +1809,7 @@ components:
       additionalProperties: false
       properties:
         rotate: {type: boolean, description: Revokes the previous credential.}
+        quota_bytes: {type: integer, minimum: 0, description: 'For each pool. 0 is no limit, and the default keeps it.'}
         pairs: {type: array, items: {type: string}, description: 'The pairs to list, by default all.'}
     RemoteCredential:
       type: object
@@ -1766,6 +1848,7 @@ components:
             properties:
               name: {type: string}
               can_send_here: {type: boolean, description: This cluster has issued a credential.}
+              quota_bytes: {type: integer, minimum: 0, description: Of that credential. 0 is no limit.}
               can_receive: {type: boolean, description: This cluster has added its credential.}
               tls: {oneOf: [{type: boolean}, {enum: [null]}]}
               pools: {type: array, items: {type: string}}

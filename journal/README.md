@@ -243,6 +243,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5601](5601-key-rotation.md) Rotating the key file
 - [5602](5602-three-facts-that-an-absent-node-held.md) Three facts that an absent node held
 - [5603](5603-labels-host-groups-and-apply.md) Labels, host groups, renames and `apply`
+- [6602](6602-restarting-every-node.md) Restarting every node
+- [6603](6603-balancing.md) Balancing
 
 ## Snapshots, protection and moves
 
@@ -262,6 +264,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5501](5501-moves-are-copied-by-the-controller.md) The source's controller copies a move's data
 - [5502](5502-change-log-for-replication.md) A change log in memory replaces the comparison of recovery points
 - [5503](5503-replication-state-and-next-steps.md) State of replication, and next steps
+- [6600](6600-page-stamps-bound-a-comparison.md) Stamps on the map's pages bound a comparison of snapshots
+- [6601](6601-deleted-volumes-clones-and-quotas.md) Moving deleted volumes, refreshing clones, and a remote's quota
 
 ## Monitoring and operation
 

@@ -13,8 +13,6 @@ pairstore_add_library(cli
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
 pairstore_add_source_directories(cli apply commands)
-set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
-                            PAIRSTORE_VERSION="${PAIRSTORE_VERSION}")
 
 add_executable(pairstore main/main.cc)
 target_link_libraries(pairstore PRIVATE pairstore_cli)

@@ -8,6 +8,7 @@
 
 #include "cli/command_access.h"
 #include "config/units.h"
+#include "protocol/process_control.h"
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
@@ -262,12 +263,10 @@ void Command::set_cluster_task(ClusterTask start_task) {
   });
 }
 
-std::string_view get_program_version() { return PAIRSTORE_VERSION; }
-
 int run_command_line(std::span<const AddCommandFunction> commands, int argc,
                      const char* const* argv) {
   CLI::App app("Block storage on high-availability controller pairs", "pairstore");
-  app.set_version_flag("--version", "pairstore " PAIRSTORE_VERSION);
+  app.set_version_flag("--version", fmt::format("pairstore {}", get_program_version()));
   app.get_formatter()->column_width(36);
   Command::Invocation invocation;
   if (const char* path = std::getenv("PAIRSTORE_CONFIG")) invocation.command.config_path = path;

@@ -91,8 +91,6 @@ class Command {
 
 using AddCommandFunction = void (*)(Command& root);
 
-std::string_view get_program_version();
-
 // Parses the command line, runs the selected action and returns the exit status.
 int run_command_line(std::span<const AddCommandFunction> commands, int argc,
                      const char* const* argv);

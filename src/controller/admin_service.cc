@@ -8,6 +8,7 @@
 #include "pool/encryption/pool_key.h"
 #include "pool/loss_list.h"
 #include "protocol/feature_level.h"
+#include "protocol/process_control.h"
 #include "protocol/request_policy.h"
 
 namespace pairstore {
@@ -121,6 +122,7 @@ proto::PoolStatus AdminService::get_status() const {
   }
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
+  status.set_version(std::string(get_program_version()));
   status.set_request_fence(request_fence_);
   status.set_unix_seconds(options_.get_unix_time() / std::chrono::seconds(1));
   if (const std::chrono::seconds expiry(options_.get_certificate_expiry_time());
@@ -295,6 +297,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
       break;
     case proto::AdminRequest::kTestAlert:
       status = co_await coordinator_.test_alert();
+      break;
+    case proto::AdminRequest::kRestartWatchdog:
+      status = coordinator_.get_partner().request_watchdog_restart();
       break;
     case proto::AdminRequest::kListLosses:
     case proto::AdminRequest::kDiscardLosses:

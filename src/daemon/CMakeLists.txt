@@ -1,2 +1,2 @@
-pairstore_add_library(daemon pairstore_runtime_process pairstore_telemetry_audit
+pairstore_add_library(daemon pairstore_protocol pairstore_runtime_process pairstore_telemetry_audit
                       pairstore_telemetry_metrics absl::time)

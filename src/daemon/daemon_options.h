@@ -12,7 +12,7 @@ struct DaemonOptions {
   std::string node_name;
   // If not empty, the process ID is written to this path once the node is listening.
   std::string pid_file;
-  // For a controller: only check that it could start, also while its predecessor runs.
+  // Only check that the node could start, also while its predecessor runs.
   bool is_startup_check = false;
   // For a watchdog: a service manager restarts the controller whenever it exits.
   bool is_controller_supervised = false;

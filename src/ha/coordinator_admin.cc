@@ -82,6 +82,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
   *status.mutable_health() = health_.describe_health();
   status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
+  *status.mutable_partner_watchdog() = partner_.get_watchdog_process();
   status.set_peer_timeout_ns(partner_.get_peer_timeout().count());
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
   for (const auto& shelf : shelves_) {
@@ -106,6 +107,10 @@ proto::PoolStatus Coordinator::get_status() const {
   }
 
   status.set_is_serving(true);
+  for (size_t index = 0; index < shelves_.size(); ++index) {
+    const auto& state = ownership_->get_mailbox().get_reservation().get_shelf_state(index);
+    *status.add_shelf_processes() = state ? state->process() : proto::ProcessStatus();
+  }
   status.set_mirror_obstacle(ownership_->get_replicator().get_mirror_obstacle());
   status.set_local_log_obstacle(ownership_->get_replicator().get_local_log_obstacle());
   // An operator relies on in_sync, so it is shown only once it has a majority.

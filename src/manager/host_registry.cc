@@ -111,6 +111,7 @@ void mark_host_deleted(proto::HostRecord& host) {
   host.clear_allows_nqn_alone();
   host.clear_requires_tls();
   host.clear_is_remote();
+  host.clear_quota_bytes();
   host.clear_labels();
   host.clear_group_name();
   host.clear_iqns();

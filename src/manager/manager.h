@@ -8,6 +8,7 @@
 #include "manager/pending_refusals.h"
 #include "manager/placer.h"
 #include "manager/recovering_store.h"
+#include "protocol/process_control.h"
 
 namespace pairstore {
 
@@ -44,6 +45,7 @@ struct Manager {
   AccessMetrics access_metrics;
   // Of the manager that this process runs. Empty in a command.
   ManagerConfig node;
+  ProcessControl* process = nullptr;
 };
 
 }  // namespace pairstore

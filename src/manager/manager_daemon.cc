@@ -4,19 +4,23 @@
 #include "config/tls_config.h"
 #include "config/topology.h"
 #include "daemon/daemon_process.h"
+#include "daemon/process_restart.h"
 #include "manager/api_server.h"
 #include "manager/reconciler.h"
 #include "manager/routes/route.h"
 
 namespace pairstore {
+namespace {
 
-Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
+Status serve_api(const ClusterConfig& cluster, const DaemonOptions& options,
+                 ProcessRestart& restart) {
   const auto node = std::ranges::find(cluster.managers, options.node_name, &ManagerConfig::name);
   if (node == cluster.managers.end()) {
     return make_error(ErrorCode::kNotFound,
                       "the cluster file has no manager '{}'; add a [[managers]] table for it",
                       options.node_name);
   }
+  if (options.is_startup_check) return check_server_key(cluster, node->name);
   DaemonProcess process(options);
   if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
   const Result<AuditLog> audit_log = AuditLog::open(node->directory);
@@ -27,6 +31,7 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
   Manager manager(cluster, create_etcd_store(cluster, node->name), std::move(*runtime),
                   node->directory);
   manager.node = *node;
+  manager.process = &restart;
   ApiServer server(manager, *audit_log);
   const Reconciler reconciler(manager, process.get_logger());
   Status status = server.start_listening(add_tls_options(cluster, node->name, node->address));
@@ -43,6 +48,12 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
   }
   manager.pools.cancel_tasks();
   return status;
+}
+
+}  // namespace
+
+Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
+  return run_restartable(std::bind_front(serve_api, std::cref(cluster), std::cref(options)));
 }
 
 Result<Json> handle_request_locally(const ClusterConfig& cluster, ApiRequest request) {

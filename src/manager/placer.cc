@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "manager/admin/pair_load.h"
-#include "manager/admin/running_configuration.h"
-#include "protocol/pool_space.h"
 
 namespace pairstore {
 namespace {
@@ -23,11 +21,9 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
   for (size_t index = 0; index < views.size(); ++index) {
     const PoolLocator& pool = views[index].pool;
     const proto::PoolStatus& status = views[index].get_best_reply();
-    const uint64_t capacity_bytes = get_usable_capacity_bytes(
-        status.space(), get_running_configuration(pool, status).pool.capacity_bytes);
+    const uint64_t capacity_bytes = get_capacity_bytes(views[index]);
     const double capacity = capacity_bytes;
-    const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes() -
-                                 std::min(status.used_bytes(), status.space().deleted_bytes());
+    const uint64_t taken_bytes = get_taken_bytes(views[index]);
     samples[pool.get_pool().name] = {
         .is_online = views[index].get_server_index().has_value() &&
                      views[index].get_offline_reason().empty(),

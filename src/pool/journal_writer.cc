@@ -63,6 +63,8 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
            host_command.create_snapshot().lock_seconds() != 0 ||
            host_command.move().start_round().carries_protection(),
        Feature::kProtection, "deleted volumes, locks, groups and schedules"},
+      {!host_command.restore_snapshot().source_volume_name().empty(), Feature::kCloneSources,
+       "the origins of clones"},
       {host.is_remote() || host_command.create_snapshot().has_recovery_point() ||
            host_command.delete_snapshot().is_pruning(),
        Feature::kRemoteReplication, "replications"},

@@ -2,6 +2,8 @@ pairstore_add_library(protocol pairstore_config protobuf::libprotobuf-lite OpenS
 
 set(generated_directory ${PROJECT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated_directory})
+set_source_files_properties(process_control.cc PROPERTIES COMPILE_DEFINITIONS
+                            PAIRSTORE_VERSION="${PAIRSTORE_VERSION}")
 file(GLOB schemas CONFIGURE_DEPENDS *.proto)
 foreach(schema IN LISTS schemas)
   cmake_path(GET schema STEM stem)

@@ -3,6 +3,7 @@
 
 #include <absl/time/time.h>
 
+#include "base/uuid.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -21,6 +22,19 @@ inline constexpr uint32_t kMaxKeepCount = 10000;
 inline constexpr uint64_t kMaxScheduleIntervalSeconds = uint64_t{365} * 24 * 3600;
 // Of a group's volume names, with 2 bytes for each name. One command can then name all of them.
 inline constexpr size_t kMaxGroupNameBytes = 15600;
+
+// A move finds volumes by name, so it addresses a deleted volume by this prefix and its UUID.
+inline constexpr std::string_view kTransitNamePrefix = "deleted.";
+
+inline std::string make_transit_name(const std::string& uuid) {
+  return std::string(kTransitNamePrefix) + Uuid::from_bytes(uuid).value_or(Uuid()).to_text();
+}
+
+inline std::optional<Uuid> parse_transit_name(std::string_view name) {
+  if (!name.starts_with(kTransitNamePrefix)) return std::nullopt;
+  const auto uuid = Uuid::from_text(name.substr(kTransitNamePrefix.size()));
+  return uuid && make_transit_name(uuid->to_bytes()) == name ? uuid : std::nullopt;
+}
 
 inline std::string format_unix_seconds(int64_t unix_seconds) {
   return absl::FormatTime("%FT%TZ", absl::FromUnixSeconds(unix_seconds), absl::UTCTimeZone());
@@ -77,6 +91,24 @@ inline std::unexpected<Error> make_locked_snapshot_error(std::string_view name,
                     "snapshot '{}' is locked until {}, and nobody can delete it or shorten its "
                     "lock before then",
                     name, format_deadline(lock_end));
+}
+
+// True if the snapshot is of the volume that a clone came from, or of one that has its name now.
+inline bool is_refresh_source(const proto::CloneSource& current, const std::string& snapshot_name,
+                              const std::string& origin_uuid) {
+  return !current.name().empty() &&
+         (origin_uuid == current.origin_uuid() ||
+          split_snapshot_name(snapshot_name).first == split_snapshot_name(current.name()).first);
+}
+
+inline std::unexpected<Error> make_refresh_error(std::string_view clone_name,
+                                                 const proto::CloneSource& current,
+                                                 std::string_view snapshot_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "'{}' cannot refresh volume '{}', {}; create a new clone instead",
+                    snapshot_name, clone_name,
+                    current.name().empty() ? "which has no recorded origin"
+                                           : fmt::format("whose origin is '{}'", current.name()));
 }
 
 // kind is "group" or "schedule".

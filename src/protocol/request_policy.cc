@@ -61,6 +61,8 @@ RequestPolicy get_request_policy(const PoolLocator& pool, const proto::AdminRequ
       return make_change_policy("test the watchdog's alert");
     case Request::kRestart:
       return make_change_policy("restart the controller");
+    case Request::kRestartWatchdog:
+      return make_change_policy("restart the partner's watchdog");
     case Request::kFailDisk:
       return make_change_policy("fail " + describe_slot(pool, request.fail_disk().shelf_index(),
                                                         request.fail_disk().slot_index()));
@@ -102,6 +104,8 @@ RequestPolicy get_request_policy(const PoolLocator& pool, size_t shelf_index,
       // A manager also checks that the pool does not need the disk.
       return make_change_policy(
           "install " + describe_slot(pool, shelf_index, request.disk_index - kFirstDataDiskIndex));
+    case ShelfOpcode::kRestart:
+      return make_change_policy("restart " + describe_shelf(pool, shelf_index));
     case ShelfOpcode::kGrowDisks:
       return make_change_policy(fmt::format("grow the data disks of {} to {}",
                                             describe_shelf(pool, shelf_index),

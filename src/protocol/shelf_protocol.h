@@ -78,6 +78,9 @@ enum class ShelfOpcode : uint16_t {
   kInstallSpare = 280,
   // From an operator, without a reservation. Answered with proto::ShelfState.
   kListDevices = 281,
+  // From an operator, without a reservation. See ProcessControl::begin_restart(). Answered with an
+  // empty proto::ShelfState.
+  kRestart = 530,
 };
 
 // Where kSearchLog expects LSNs: at this offset within each aligned unit of this size.

@@ -67,6 +67,14 @@ inline std::string make_snapshot_name(std::string_view volume_name,
   return fmt::format("{}{}{}", volume_name, kSnapshotSeparator, snapshot_name);
 }
 
+// Returns the name of what replaces the contents of volume_name, in a restore or a refresh.
+inline std::string get_restoration_source(const proto::Command::SnapshotSet& command,
+                                          const std::string& volume_name) {
+  if (!command.intermediate_name().empty()) return command.intermediate_name();
+  const std::string& source_name = command.source_volume_name();
+  return make_snapshot_name(source_name.empty() ? volume_name : source_name, command.name());
+}
+
 // Returns VOLUME and SNAPSHOT. The latter is empty for the name of a volume.
 inline std::pair<std::string, std::string> split_snapshot_name(const std::string& name) {
   return absl::StrSplit(name, absl::MaxSplits(kSnapshotSeparator, 1));

@@ -69,6 +69,7 @@ def test_requests_and_responses_match_the_description(cluster):
         ("POST", "/v1/schedules", "",
          {"name": "hourly", "group": "set", "interval_seconds": 3600, "keep": 1}),
         ("POST", "/v1/volumes/{name}/clones", "db@first", {"name": "copy"}),
+        ("POST", "/v1/volumes/{name}/refresh", "copy", {"from": "db@locked"}),
         ("POST", "/v1/hosts", "", {"name": "db1"}),
         ("PATCH", "/v1/hosts/{name}", "db1", {"nqn": "nqn.2014-08.example:db1"}),
         ("POST", "/v1/hosts/{name}/credential", "db1", None),

@@ -94,6 +94,60 @@ def test_rolling_restart_runs_a_new_binary_under_load(unstarted_cluster, start_g
     writer.verify_contents()
 
 
+def test_rolling_restart_of_all_nodes_runs_a_new_binary(unstarted_cluster, start_gateway):
+    cluster = unstarted_cluster
+    original_binary, cluster.binary = cluster.binary, cluster.directory / "bin" / "pairstore"
+    cluster.binary.parent.mkdir()
+    shutil.copy(original_binary, cluster.binary)
+    cluster.start("--pairs", 2, pool_size="128M")
+    writer = VerifyingWriter(start_gateway(cluster.create_volume("db")).connect("db"))
+    writer.start_load()
+    program_path = cluster.binary
+    cluster.binary = original_binary
+
+    def list_nodes():
+        status = cluster.get_status()
+        return [node for kind in ("controllers", "watchdogs", "shelves", "managers")
+                for node in status[kind]]
+
+    version = cluster.run("--version").stdout.split()[1]
+    wait_until(lambda: [node["version"] for node in list_nodes()] == [version] * 15)
+    program_path.unlink()
+    shutil.copy("/bin/false", program_path)
+    error = cluster.run("rolling-restart", "--all", expected_status=1).stderr
+    assert "stopped at manager" in error and "could not start" in error
+
+    program_path.unlink()
+    shutil.copy(original_binary, program_path)
+    cluster.run("rolling-restart", "--all")
+    for node in list_nodes():
+        assert os.path.samefile(f"/proc/{cluster.get_process_id(node['name'])}/exe", program_path)
+    writer.verify_contents()
+
+
+def test_balance_relieves_a_nearly_full_pool_once(unstarted_cluster):
+    cluster = unstarted_cluster.start("--pairs", 2, pool_size="128M")
+    for name, size in (("data", "48M"), ("log", "8M"), ("large", "54M")):
+        cluster.run("volume", "reserve", cluster.create_volume(name, size))
+    cluster.run("group", "create", "records", "--volume", "data", "--volume", "log")
+
+    def plan_moves():
+        plan = cluster.run_json("balance", "--dry-run")
+        return None if plan["notes"] else [move["volumes"] for move in plan["moves"]]
+
+    wait_until(lambda: plan_moves() == [["large"]], "the plan includes both pairs")
+    assert "because pool pair0-a-pool0 is 86% full" in cluster.run("balance").stdout
+    assert cluster.run_json("volume", "show", "large")["pool"] != "pair0-a-pool0"
+    wait_until(lambda: plan_moves() == [], "the source has freed the space")
+
+
+def test_removal_of_a_dead_pair_explains_how_to_give_it_up(unstarted_cluster):
+    cluster = unstarted_cluster.start("--pairs", 2, pool_size="128M")
+    cluster.run_dev("kill", "pair1-a", "pair1-b")
+    error = cluster.run("pair", "remove", "pair1", "--timeout", "1s", expected_status=1).stderr
+    assert "lost for good" in error and "drain" not in error
+
+
 def test_small_scale_run_survives_a_crash_in_every_pair(tmp_path, base_port):
     options = {"pairs": 3, "volumes": 150, "hosts": 36, "rate": 600, "seconds": 2,
                "journal-size": "16M", "directory": tmp_path, "base-port": base_port}

@@ -28,7 +28,7 @@ CATALOG_STEPS = ("before intent", "after intent", "before completion", "before r
 RECORD_STEPS = ("before effect", "after effect", "before response")
 # They ignore an Idempotency-Key.
 ROUTES_WITHOUT_KEY = ("/v1/attachments", "/v1/hosts/{name}/secrets", "/v1/relay/changes",
-                      "/v1/relay/commands", "/v1/relay/queries")
+                      "/v1/relay/commands", "/v1/relay/queries", "/v1/process/restart")
 
 
 @dataclasses.dataclass
@@ -99,7 +99,7 @@ def generate_scenarios(generator):
 
 
 def generate_inventory_scenarios():
-    """The same for labels, renames and host groups."""
+    """The same for labels, renames, refreshes and host groups."""
     def label(kind, name, value, steps):
         return Request("PATCH", f"/v1/{kind}/{name}/labels", {"labels": {"site": value}}, steps)
 
@@ -112,6 +112,14 @@ def generate_inventory_scenarios():
         [label("hosts", "db1", value, RECORD_STEPS) for value in ("east", "west", None)],
         [Request("POST", "/v1/volumes/log/rename", {"name": "renamed"}),
          Request("POST", "/v1/volumes/renamed/rename", {"name": "log"})],
+        [*[Request("POST", "/v1/snapshots", {"name": name, "volumes": ["db"]})
+           for name in ("old", "new")],
+         Request("POST", "/v1/volumes/db@old/clones", {"name": "copy"}),
+         *[Request("POST", "/v1/volumes/copy/refresh", {"from": f"db@{name}"})
+           for name in ("new", "old", "new")],
+         Request("DELETE", "/v1/volumes/copy", {"purge": True}),
+         *[Request("POST", "/v1/snapshots/delete", {"name": name, "volumes": ["db"]})
+           for name in ("old", "new")]],
         [change_group("PUT", "/v1/hosts/db1/group", {"group": "databases"}),
          change_group("PUT", "/v1/volumes/log/host-groups/databases"),
          change_group("DELETE", "/v1/volumes/log/host-groups/databases"),

@@ -21,6 +21,13 @@ def write_volume(cluster, name):
         return bytes(writer.expected_contents)
 
 
+def write_block(cluster, name, block, offset):
+    with Gateway(cluster, [name]) as gateway:
+        handle = gateway.connect(name)
+        handle.pwrite(block, offset)
+        handle.shutdown()
+
+
 def read_volume(cluster, name, size):
     with Gateway(cluster, [name], "--read-only") as gateway:
         return gateway.connect(name).pread(size, 0)
@@ -115,7 +122,7 @@ def test_locked_snapshots_survive_every_destructive_command(unstarted_cluster):
 
     cluster.run("volume", "delete", cluster.create_volume("scratch"))
     cluster.run("pair", "drain", "pair0")
-    assert "scratch" in cluster.run("pair", "remove", "pair0").stderr
+    cluster.run("pair", "remove", "pair0")
     cluster.run_dev("kill", "etcd")
     shutil.rmtree(cluster.directory / "etcd")
     cluster.run_dev("start", "etcd")
@@ -163,6 +170,59 @@ def test_drain_keeps_groups_and_schedules_together(unstarted_cluster):
     cluster.run("schedule", "delete", "daily")
     cluster.run("group", "delete", "db0")
     assert "does not exist" in run_refused_command(cluster, "snapshot create x --group db0")
+
+
+def test_drain_moves_deleted_volumes_with_their_snapshots_and_mappings(unstarted_cluster):
+    cluster = unstarted_cluster.start("--pairs", 2, settings={"journal.sync": "true"})
+    register_host(cluster, "db1")
+    cluster.run("volume", "delete", cluster.create_volume("data"))
+    contents = write_volume(cluster, cluster.create_volume("data"))
+    cluster.run("volume", "map", "data", "db1")
+    cluster.run("volume", "reserve", "data")
+    cluster.run("snapshot", "create", "data@first")
+    uuid = cluster.run_json("volume", "show", "data")["uuid"]
+    cluster.run("volume", "delete", "data")
+    cluster.run("volume", "delete", cluster.create_volume("single", controller="pair0-b"))
+
+    cluster.run("pair", "drain", "pair0")
+    assert [entry["pool"][:5] for entry in list_deleted_volumes(cluster)] == ["pair1"] * 3
+    assert cluster.run_json("volume", "list")["volumes"] == []
+    cluster.run("volume", "undelete", "data")
+    volume = cluster.run_json("volume", "show", "data")
+    assert (volume["uuid"], volume["reserved"], volume["hosts"][0]["name"]) == (uuid, True, "db1")
+    assert read_volume(cluster, "data", len(contents)) == contents
+    cluster.run("snapshot", "restore", "data@first", "--yes")
+
+
+def test_clone_is_refreshed_in_its_own_pool_and_in_another(cluster):
+    first = write_volume(cluster, cluster.create_volume("data"))
+    cluster.run("snapshot", "create", "data@first")
+    clones = [cluster.run_json("volume", "clone", name, "--from", "data@first", "--to", owner)
+              for name, owner in (("near", "pair0-a"), ("far", "pair0-b"))]
+    assert [clone["home_owner"] for clone in clones] == ["pair0-a", "pair0-b"]
+    assert "data@first of 20" in cluster.run("volume", "show", "far").stdout
+    assert read_volume(cluster, "far", len(first)) == first
+    second = b"new!" * 1024 + first[4096:]
+    write_block(cluster, "data", second[:4096], 0)
+    cluster.run("snapshot", "create", "data@second")
+    cluster.run("snapshot", "create", cluster.create_volume("other") + "@first")
+
+    for clone in clones:
+        name = clone["name"]
+        write_block(cluster, name, b"own!" * 1024, 8192)
+        assert "whose origin is" in run_refused_command(
+            cluster, f"volume refresh {name} --from other@first --yes")
+        with Gateway(cluster, [name]):
+            assert "attached" in run_refused_command(
+                cluster, f"volume refresh {name} --from data@second --yes")
+        refreshed = cluster.run_json("volume", "refresh", name, "--from", "data@second", "--yes")
+        assert (refreshed["uuid"], refreshed["pool"]) == (clone["uuid"], clone["pool"])
+        assert refreshed["origin"]["name"] == "data@second"
+        assert read_volume(cluster, name, len(second)) == second
+    assert "--yes" in run_refused_command(cluster, "volume refresh near --from data@first")
+    assert "no recorded origin" in run_refused_command(
+        cluster, "volume refresh data --from data@first --yes")
+    assert len(cluster.run_json("volume", "list")["volumes"]) == 4
 
 
 def test_schedule_runs_through_a_takeover_without_a_manager(cluster):

@@ -25,6 +25,7 @@ class Destructive:
 
 # They destroy nothing that an operator cannot get back.
 HARMLESS_COMMANDS = {
+    "balance",
     "audit list", "catalog rebuild", "config nodes", "config validate", "connect", "console",
     "disk add", "disk add-shelf", "disk devices", "disk grow", "disk list", "disk retire-shelf",
     "disk scrub",
@@ -60,6 +61,7 @@ DESTRUCTIVE_COMMANDS = {
         allowed=("remote export west --rotate --output {directory}/stolen.json",)),
     "remote add": Destructive(allowed=("remote add west --file {directory}/cluster/west.json",)),
     "remote remove": Destructive(allowed=("remote remove west",)),
+    "volume refresh": Destructive(failing=("volume refresh data --from data@safe --yes --force",)),
     "volume rename": Destructive(guarded=("volume rename replica other",)),
     "snapshot restore": Destructive(
         allowed=("snapshot restore daily --group records --yes --force",)),
@@ -123,6 +125,7 @@ HARMLESS_ROUTES = {
     "POST /v1/hosts/{name}/overlap", "DELETE /v1/hosts/{name}/overlap", "PUT /v1/pairs/{name}",
     "POST /v1/replications", "POST /v1/replications/{name}/add",
     "POST /v1/replications/{name}/test",
+    "POST /v1/process/restart",
     "POST /v1/relay/queries", "POST /v1/schedules", "POST /v1/snapshots", "POST /v1/tokens",
     "POST /v1/volumes", "POST /v1/volumes/{name}/clones", "PATCH /v1/volumes/{name}/limits",
     "PUT /v1/volumes/{name}/reserved", "PUT /v1/volumes/{name}/shared",
@@ -142,6 +145,7 @@ DESTRUCTIVE_ROUTES = {
     "POST /v1/remotes/{name}/credential", "DELETE /v1/replications/{name}",
     "POST /v1/replications/{name}/promote", "POST /v1/replications/{name}/remove",
     "POST /v1/replications/{name}/reverse", "DELETE /v1/remotes/{name}/credential",
+    "POST /v1/volumes/{name}/refresh",
     "PUT /v1/hosts/{name}/group", "PUT /v1/volumes/{name}/host-groups/{group}",
     "DELETE /v1/volumes/{name}/host-groups/{group}",
 }

@@ -12,6 +12,8 @@ void add_console_command(Command& root);
 void add_volume_commands(Command& root);
 // Adds the subcommands of volume that change who may use it.
 void add_mapping_commands(Command& volume);
+// Adds its subcommands clone and refresh.
+void add_clone_commands(Command& volume);
 // Adds its subcommands delete, undelete and purge.
 void add_deletion_commands(Command& volume);
 void add_host_commands(Command& root);
@@ -26,6 +28,7 @@ void add_pair_commands(Command& root);
 void add_pool_commands(Command& root);
 // Adds move, and subcommands of volume and pair, which must have been added.
 void add_move_commands(Command& root);
+void add_balance_command(Command& root);
 void add_token_commands(Command& root);
 void add_audit_commands(Command& root);
 void add_key_commands(Command& root);

@@ -17,10 +17,8 @@ void add_daemon_command(Command& root, const std::string& name, const std::strin
     command.add_flag("--allow-fault-injection", options->allows_fault_injection,
                      "Obey the fault markers of `pairstore dev`");
   }
-  if (run_daemon == run_controller) {
-    command.add_flag(kStartupCheckFlag, options->is_startup_check,
-                     "Only check the program, the cluster file, the keys and the journal");
-  }
+  command.add_flag(kStartupCheckFlag, options->is_startup_check,
+                   "Only check the program, the cluster file, the keys and any journal");
   if (run_daemon == run_watchdog) {
     command.add_flag("--no-restart", options->is_controller_supervised,
                      "Kill a hung controller, but leave its restart to a service manager");

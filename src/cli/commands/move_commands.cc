@@ -7,6 +7,7 @@
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/idle_hosts.h"
+#include "cli/commands/move_progress.h"
 #include "cli/output.h"
 #include "protocol/move_rules.h"
 
@@ -30,15 +31,6 @@ struct MoveArguments {
   bool is_json = false;
 };
 
-std::string format_names(const Json& names) {
-  auto printed_names = names.get<std::vector<std::string>>();
-  if (names.size() > kMaxPrintedNameCount) {
-    printed_names.resize(kMaxPrintedNameCount);
-    printed_names.back() += fmt::format(" and {} more", names.size() - kMaxPrintedNameCount);
-  }
-  return absl::StrJoin(printed_names, ",");
-}
-
 double get_mebibytes(const Json& move, const char* key) {
   return move.at(key).get<double>() / kMiB;
 }
@@ -53,7 +45,7 @@ std::string format_progress(const Json& move) {
 }
 
 void print_move(const Json& move) {
-  const std::string names = format_names(move.at("volumes"));
+  const std::string names = format_volume_names(move.at("volumes"));
   const std::string destination = move.at("destination");
   if (move.at("state") == "finished") {
     fmt::print("moved {} to pool {}: copied {:.1f} MiB, cutover {:.1f} ms\n", names, destination,
@@ -61,23 +53,6 @@ void print_move(const Json& move) {
   } else {
     fmt::print("moving {} to pool {}; see `pairstore move list`\n", names, destination);
   }
-}
-
-Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
-  for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
-    const std::string names = format_names(move->at("volumes"));
-    if (move->at("state") == "cancelled") {
-      return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
-                        move->at("cancel_reason").get<std::string>());
-    }
-    if (poll_count % kPollsPerNotice == 0) {
-      print_notice(fmt::format("moving {}: {}", names, format_progress(*move)));
-    }
-    std::this_thread::sleep_for(kMovePollInterval);
-    move = api.send_request("GET", make_resource_path("moves", move->at("id").get<std::string>()));
-    if (!move) move.error().message += "; the move is not cancelled, see `pairstore move list`";
-  }
-  return move;
 }
 
 Result<Json> request_move(const ApiCaller& api, const MoveArguments& arguments, Json body) {
@@ -101,8 +76,8 @@ Status list_moves(const ApiCaller& api, const MoveArguments& arguments) {
       api.send_request("GET", "/v1/moves"), arguments.is_json, [](const Json& listing) {
         Table table{{"VOLUMES", "SOURCE", "DESTINATION", "STATE", "COPIED"}};
         for (const Json& move : listing.at("moves")) {
-          table.push_back({format_names(move["volumes"]), move["source"], move["destination"],
-                           move["state"], format_progress(move)});
+          table.push_back({format_volume_names(move["volumes"]), move["source"],
+                           move["destination"], move["state"], format_progress(move)});
         }
         print_table(table);
       });
@@ -122,12 +97,14 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
                     "no pool reports a move of '{}'; see `pairstore move list`", arguments.name);
 }
 
+Json make_group_body(const Json& volume_names, const char* scope_name) {
+  if (volume_names.size() <= kMaxSentNameCount) return {{"volumes", volume_names}};
+  return {{"volumes", Json::array({volume_names.front()})}, {"with_group", scope_name}};
+}
+
 Status move_group(const ApiCaller& api, const MoveArguments& arguments, const Json& plan,
                   const Json& volume_names, const char* scope_name) {
-  Json body{{"volumes", volume_names}};
-  if (volume_names.size() > kMaxSentNameCount) {
-    body = {{"volumes", Json::array({volume_names.front()})}, {"with_group", scope_name}};
-  }
+  Json body = make_group_body(volume_names, scope_name);
   // A manager whose plan lacks "pair" rejects "from".
   if (plan.contains("pair")) body["from"] = plan.at("pair");
   return print_response(request_move(api, arguments, body), /*is_json=*/false, print_move);
@@ -156,8 +133,8 @@ Status drain_group(const ApiCaller& api, const MoveArguments& arguments, const J
     errors.push_back(status.error());
     return {};
   }
-  print_notice(
-      fmt::format("moving {} separately: {}", format_names(volume_names), status.error().message));
+  print_notice(fmt::format("moving {} separately: {}", format_volume_names(volume_names),
+                           status.error().message));
   for (const Json& subgroup : subgroups) {
     status = move_group(api, arguments, plan, subgroup, "recorded");
     if (!status && status.error().is_retryable()) return status;
@@ -181,6 +158,42 @@ Status drain_pair(const ApiCaller& api, const MoveArguments& arguments) {
 }
 
 }  // namespace
+
+Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
+  for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
+    const std::string names = format_volume_names(move->at("volumes"));
+    if (move->at("state") == "cancelled") {
+      return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
+                        move->at("cancel_reason").get<std::string>());
+    }
+    if (poll_count % kPollsPerNotice == 0) {
+      print_notice(fmt::format("moving {}: {}", names, format_progress(*move)));
+    }
+    std::this_thread::sleep_for(kMovePollInterval);
+    move = api.send_request("GET", make_resource_path("moves", move->at("id").get<std::string>()));
+    if (!move) move.error().message += "; the move is not cancelled, see `pairstore move list`";
+  }
+  return move;
+}
+
+std::string format_volume_names(const Json& names) {
+  auto printed_names = names.get<std::vector<std::string>>();
+  if (names.size() > kMaxPrintedNameCount) {
+    printed_names.resize(kMaxPrintedNameCount);
+    printed_names.back() += fmt::format(" and {} more", names.size() - kMaxPrintedNameCount);
+  }
+  return absl::StrJoin(printed_names, ",");
+}
+
+Status move_volume_group(const ApiCaller& api, const Json& volume_names,
+                         const std::string& pair_name, const std::string& destination_name,
+                         uint64_t max_bytes_per_second) {
+  Json body = make_group_body(volume_names, "possible");
+  body["from"] = pair_name;
+  body["to"] = destination_name;
+  const MoveArguments arguments{.max_bytes_per_second = max_bytes_per_second};
+  return print_response(request_move(api, arguments, body), /*is_json=*/false, print_move);
+}
 
 void add_move_commands(Command& root) {
   const auto arguments = std::make_shared<MoveArguments>();

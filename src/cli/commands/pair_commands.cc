@@ -11,9 +11,13 @@
 namespace pairstore {
 namespace {
 
+constexpr uint32_t kDefaultConcurrentPairCount = 4;  // With --all.
+
 struct PairArguments {
   std::string name;
   MoveOptions move_options{.report_progress = print_notice};
+  uint32_t concurrent_pair_count = 0;
+  bool restarts_all = false;
   bool is_json = false;
 };
 
@@ -66,7 +70,14 @@ Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime
   const auto check =
       check_upgraded_writers(runtime, pools, arguments->move_options.report_progress);
   if (const Status status = co_await check; !status) co_return status;
-  const Task<Status> restart = restart_pairs(runtime, pairs, arguments->move_options);
+  const uint32_t default_count = arguments->restarts_all ? kDefaultConcurrentPairCount : 1;
+  const RestartPlan plan{.pairs = std::move(pairs),
+                         .includes_managers = arguments->restarts_all && arguments->name.empty(),
+                         .includes_shelves_and_watchdogs = arguments->restarts_all,
+                         .max_concurrent_pair_count = arguments->concurrent_pair_count == 0
+                                                          ? default_count
+                                                          : arguments->concurrent_pair_count};
+  const Task<Status> restart = restart_nodes(runtime, plan, arguments->move_options);
   co_return co_await restart;
 }
 
@@ -94,7 +105,11 @@ void add_pair_commands(Command& root) {
 
   Command restart = root.add_subcommand("rolling-restart",
                                         "Take over, restart and give back each controller in turn");
-  restart.add_option("--from", arguments->name, "Skip the pairs before this one");
+  restart.add_flag("--all", arguments->restarts_all,
+                   "Also restart the managers, watchdogs and shelves");
+  restart.add_option("--parallel", arguments->concurrent_pair_count,
+                     "Pairs at a time (default: 4 with --all, otherwise 1)");
+  restart.add_option("--from", arguments->name, "Skip the managers, and the pairs before this one");
   restart.add_flag("--ignore-host-paths", arguments->move_options.ignore_host_paths,
                    "Proceed although a host does not reach the partner, and may stall");
   restart.add_duration_option("--timeout", arguments->move_options.timeout,

@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "config/private_file.h"
+#include "config/units.h"
 #include "protocol/replication_rules.h"
 
 namespace pairstore {
@@ -18,6 +19,7 @@ struct RemoteArguments {
   std::string name;
   std::string path;
   std::vector<std::string> pair_names;
+  std::optional<uint64_t> quota_bytes;
   bool is_rotation = false;
   bool is_json = false;
 };
@@ -47,9 +49,10 @@ Status export_remote(const ApiCaller& api, const RemoteArguments& arguments) {
                       "{} exists and is not a credential for '{}'; choose another --output", path,
                       arguments.name);
   }
+  Json body{{"rotate", arguments.is_rotation}, {"pairs", arguments.pair_names}};
+  if (arguments.quota_bytes) body["quota_bytes"] = *arguments.quota_bytes;
   const Result<Json> file =
-      api.send_request("POST", make_resource_path("remotes", arguments.name, "/credential"),
-                       {{"rotate", arguments.is_rotation}, {"pairs", arguments.pair_names}});
+      api.send_request("POST", make_resource_path("remotes", arguments.name, "/credential"), body);
   if (!file) return forward_error(file);
   if (Status status = write_private_file(path, file->dump(2) + "\n"); !status) return status;
   print_notice(fmt::format(
@@ -86,9 +89,11 @@ void print_remote_table(const Json& listing) {
     if (flag.is_null()) return "-";
     return flag == true ? "yes" : "no";
   };
-  Table table{{"REMOTE", "CAN SEND HERE", "CAN RECEIVE", "TLS", "POOLS"}};
+  Table table{{"REMOTE", "CAN SEND HERE", "QUOTA", "CAN RECEIVE", "TLS", "POOLS"}};
   for (const Json& remote : listing.at("remotes")) {
+    const auto quota_bytes = remote.value<uint64_t>("quota_bytes", 0);
     table.push_back({remote["name"], format_flag(remote["can_send_here"]),
+                     quota_bytes == 0 ? "-" : format_size(quota_bytes),
                      format_flag(remote["can_receive"]), format_flag(remote["tls"]),
                      std::to_string(remote["pools"].size())});
   }
@@ -112,6 +117,15 @@ void add_remote_commands(Command& root) {
       export_remote);
   export_command.add_option("--output", arguments->path, "The file to write").set_required();
   export_command.add_option("--pair", arguments->pair_names, "List only these pairs in the file");
+  const auto parse_quota = [arguments](const std::string& text) -> Status {
+    const Result<uint64_t> size = text == "0" ? 0 : parse_size(text);
+    if (!size) return forward_error(size);
+    arguments->quota_bytes = *size;
+    return {};
+  };
+  export_command.add_repeated_option(
+      "--quota", "SIZE", parse_quota,
+      "Limit on the total size of its volumes in each pool; 0 is no limit");
   export_command.add_flag("--rotate", arguments->is_rotation, "Revoke the previous credential");
   add_named_command("add", "Add or replace the credential for sending to another cluster",
                     add_remote)

@@ -1,4 +1,6 @@
+#include <future>
 #include <map>
+#include <set>
 
 #include "cli/commands/commands.h"
 #include "cli/output.h"
@@ -221,15 +223,43 @@ void append_node_notes(const Json& report, Table& notes) {
   }
 }
 
-void print_report(const Json& report) {
-  Table nodes{{"NODE", "STATE", "PARTNER", "LINK", "WATCHDOG"}};
+std::string get_version_text(const Json& node) {
+  return node["version"].is_null() ? "-" : node["version"].get<std::string>();
+}
+
+Table make_node_table(const Json& report) {
+  Table nodes{{"NODE", "STATE", "PARTNER", "LINK", "WATCHDOG", "VERSION"}};
   for (const Json& node : report["controllers"]) {
-    nodes.push_back({node["name"], node["state"], node["partner"], node["link"], node["watchdog"]});
+    nodes.push_back({node["name"], node["state"], node["partner"], node["link"], node["watchdog"],
+                     get_version_text(node)});
   }
-  for (const Json& node : report["shelves"]) nodes.push_back({node["name"], node["state"]});
+  for (const char* kind : {"shelves", "managers"}) {
+    for (const Json& node : report[kind]) {
+      nodes.push_back({node["name"], node["state"], "", "", "", get_version_text(node)});
+    }
+  }
+  return nodes;
+}
+
+void append_version_note(const Json& report, Table& notes) {
+  std::set<std::string> versions;
+  for (const char* kind : {"controllers", "watchdogs", "shelves", "managers"}) {
+    for (const Json& node : report[kind]) {
+      if (!node["version"].is_null()) versions.insert(get_version_text(node));
+    }
+  }
+  if (versions.size() < 2) return;
+  notes.push_back({"cluster", fmt::format("Its nodes run the releases {}; install one on every "
+                                          "machine, and run `pairstore rolling-restart --all`",
+                                          fmt::join(versions, " and "))});
+}
+
+void print_report(const Json& report) {
+  const Table nodes = make_node_table(report);
   Table pools{{"POOL", "STATE", "HOME", "OWNER", "EPOCH", "MIRROR", "TAKEOVER", "JOURNAL", "USED"}};
   Table notes;
   append_node_notes(report, notes);
+  append_version_note(report, notes);
   for (const Json& pool : report["pools"]) {
     const bool has_usage = pool["state"] == "online" && !pool["owner_unreachable"].get<bool>();
     const bool has_record = pool["epoch"] != 0;
@@ -273,10 +303,13 @@ Status check_authentication(const std::vector<PoolView>& views) {
 Task<Status> run_status(std::shared_ptr<StatusArguments> arguments, Runtime& runtime,
                         const ClusterConfig& config) {
   while (true) {
+    std::future<Json> managers =
+        std::async(std::launch::async, describe_managers, std::cref(config), arguments->timeout);
     const auto views = co_await fetch_pool_views(runtime, config, arguments->timeout);
     if (Status accepted = check_authentication(views); !accepted) co_return accepted;
-    print_sample(describe_cluster(config, views), arguments->is_json, arguments->is_watching,
-                 print_report);
+    Json report = describe_cluster(config, views);
+    report["managers"] = managers.get();
+    print_sample(report, arguments->is_json, arguments->is_watching, print_report);
     if (Status flushed = flush_output(); !flushed || !arguments->is_watching) co_return flushed;
     co_await sleep_for(runtime, arguments->interval);
   }

@@ -9,6 +9,7 @@
 #include "manager/admin/activity_report.h"
 #include "manager/admin/event_reader.h"
 #include "manager/admin/host_path_report.h"
+#include "protocol/process_control.h"
 
 namespace pairstore {
 namespace {

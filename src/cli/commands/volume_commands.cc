@@ -3,6 +3,7 @@
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/listing_options.h"
+#include "cli/commands/volume_output.h"
 #include "cli/output.h"
 #include "config/units.h"
 #include "protocol/volume_rules.h"
@@ -15,7 +16,6 @@ struct VolumeArguments {
   uint64_t size_bytes = 0;
   std::string controller_name;
   std::string beside_name;
-  std::string source_name;
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bytes_per_second;
   std::optional<uint64_t> weight;
@@ -60,20 +60,14 @@ std::string format_writer(const Json& volume) {
   return writer.empty() ? "-" : writer;
 }
 
-void print_volume_table(const Json& volumes) {
-  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOME OWNER", "HOSTS", "WRITER", "LIMITS"}};
-  for (const Json& volume : volumes) {
-    table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
-                     format_rounded_size(volume["used_bytes"]), volume["pool"],
-                     volume["home_owner"], format_hosts(volume), format_writer(volume),
-                     format_limits(volume)});
-  }
-  print_table(table);
-}
-
 void print_volume_details(const Json& volume) {
   print_volume_table(Json::array({volume}));
   Table table{{"UUID", volume.value("uuid", "-")}};
+  if (volume.contains("origin")) {
+    const Json& origin = volume["origin"];
+    table.push_back({"ORIGIN", fmt::format("{} of {}", origin["name"].get<std::string>(),
+                                           origin["time"].get<std::string>())});
+  }
   if (volume.contains("labels")) table.push_back({"LABELS", format_labels(volume)});
   for (const Json& group : volume.value("host_groups", Json::array())) {
     table.push_back({"HOST GROUP", group["name"]});
@@ -115,11 +109,6 @@ Status create_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   if (arguments.is_reserved) body["reserved"] = true;
   if (!arguments.beside_name.empty()) body["beside"] = arguments.beside_name;
   return print_volume(api.send_request("POST", "/v1/volumes", body), arguments);
-}
-
-Status clone_volume(const ApiCaller& api, const VolumeArguments& arguments) {
-  const std::string path = make_resource_path("volumes", arguments.source_name, "/clones");
-  return print_volume(api.send_request("POST", path, {{"name", arguments.name}}), arguments);
 }
 
 Status show_volume(const ApiCaller& api, const VolumeArguments& arguments) {
@@ -210,6 +199,17 @@ void add_limit_options(Command& command, VolumeArguments& arguments) {
 
 }  // namespace
 
+void print_volume_table(const Json& volumes) {
+  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOME OWNER", "HOSTS", "WRITER", "LIMITS"}};
+  for (const Json& volume : volumes) {
+    table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
+                     format_rounded_size(volume["used_bytes"]), volume["pool"],
+                     volume["home_owner"], format_hosts(volume), format_writer(volume),
+                     format_limits(volume)});
+  }
+  print_table(table);
+}
+
 void add_volume_commands(Command& root) {
   Command volume = root.add_subcommand("volume", "Manage thin-provisioned volumes");
   const auto arguments = std::make_shared<VolumeArguments>();
@@ -219,8 +219,6 @@ void add_volume_commands(Command& root) {
                            [=](const ApiCaller& api) { return action(api, *arguments); });
   };
   Command create = add_command("create", "Create a volume", create_volume);
-  Command clone =
-      add_command("clone", "Create a volume from a snapshot, without copying", clone_volume);
   Command list = add_command("list", "List all volumes", list_volumes);
   const Command show = add_command("show", "Show one volume", show_volume);
   const Command resize = add_command("resize", "Grow a volume", resize_volume);
@@ -229,9 +227,10 @@ void add_volume_commands(Command& root) {
       add_command("reserve", "Guarantee space for the whole size of a volume", reserve_volume);
   Command label = add_command("label", "Set or remove labels of a volume", label_volume);
   Command rename = add_command("rename", "Rename a volume and its snapshots", rename_volume);
+  add_clone_commands(volume);
   add_deletion_commands(volume);
 
-  for (Command command : {create, clone, show, resize, limit, reserve, label, rename}) {
+  for (Command command : {create, show, resize, limit, reserve, label, rename}) {
     command.add_option("NAME", arguments->name, "Volume name").set_required();
   }
   add_label_operands(label, arguments->label_changes);
@@ -243,7 +242,7 @@ void add_volume_commands(Command& root) {
   for (Command command : {create, resize}) {
     command.add_size_option("--size", arguments->size_bytes, "Size, such as 256M").set_required();
   }
-  for (Command command : {create, clone, list, show, resize, limit, reserve})
+  for (Command command : {create, list, show, resize, limit, reserve})
     command.add_json_flag(arguments->is_json);
   create.add_option("--controller", arguments->controller_name,
                     "Home owner (default: chosen by capacity and load)");
@@ -254,8 +253,6 @@ void add_volume_commands(Command& root) {
   reserve.add_flag("--off", arguments->ends_reservation, "End the guarantee");
   list.add_flag("--deleted", arguments->lists_deleted, "List those that can be undeleted instead");
   add_mapping_commands(volume);
-  clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")
-      .set_required();
   add_limit_options(limit, *arguments);
 }
 

@@ -125,7 +125,7 @@ Result<std::string> LocalCluster::add_shelf(const std::string& pair_name, Durati
   const std::string& name = pools->front().get_pair().shelves.back().name;
   Status status = write_cluster_file(*config, cluster_file_);
   if (status) status = start_nodes({name});
-  if (status) status = (*runtime)->run_task(restart_pairs(**runtime, {*pools}, {}));
+  if (status) status = (*runtime)->run_task(restart_nodes(**runtime, {.pairs = {*pools}}, {}));
   const ShelfLocator shelf{*pools, pools->front().get_shelf_count() - 1};
   if (status) status = (*runtime)->run_task(pairstore::add_shelf(**runtime, shelf));
   if (!status) return forward_error(status);

@@ -177,7 +177,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
                       .events = loops[index].events,
                       .request_restart =
                           [&](const std::string& wrapped_pool_key) {
-                            return restart.request_restart(runtime, cluster, wrapped_pool_key);
+                            return restart_controller(restart, runtime, cluster, wrapped_pool_key);
                           },
                       .threads = threads,
                       .targets = targets,
@@ -211,17 +211,11 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
        .certificate = &certificate});
 }
 
-}  // namespace
-
-Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
-  ProcessRestart restart;
-  const Status status = serve_pools(cluster, options, restart);
-  return status ? restart.execute_if_requested() : status;
-}
-
-Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
+Status serve_disks(const ClusterConfig& cluster, const DaemonOptions& options,
+                   ProcessRestart& restart) {
   const auto node = locate_node(cluster, &PairConfig::shelves, options.node_name);
   if (!node) return forward_error(node);
+  if (options.is_startup_check) return check_server_key(cluster, node->name);
   DaemonProcess process(options);
   if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
   if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
@@ -238,6 +232,7 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
         auto server = start_shelf_server(runtime, pool, node->node_index, history, thread_options);
         if (!server) return forward_error(server);
         servers[index] = std::move(*server);
+        servers[index]->set_process(restart);
         return {};
       });
   if (!started) return started;
@@ -257,9 +252,11 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
        .certificate = &ServerCertificate::get_shared(get_tls_options(cluster, node->name))});
 }
 
-Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) {
+Status watch_controller(const ClusterConfig& cluster, const DaemonOptions& options,
+                        ProcessRestart& restart) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name, "-watchdog");
   if (!node) return forward_error(node);
+  if (options.is_startup_check) return {};
   DaemonProcess process(options);
   if (Status created = create_private_directory(node->directory); !created) return created;
   Status locked = process.hold_lock(lock_file(node->directory + "/watchdog.lock"));
@@ -283,7 +280,8 @@ Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) 
     monitor = std::make_unique<ProcessMonitor>(
         node->directory, options.is_controller_supervised, process.get_logger(),
         [&] { runtime.post([&watchdog] { watchdog->check_controller(); }); });
-    watchdog = start_watchdog(runtime, *monitor, {&cluster, node->pair_index, node->node_index});
+    watchdog =
+        start_watchdog(runtime, *monitor, {&cluster, node->pair_index, node->node_index, &restart});
     return Status();
   });
   if (!started) return started;
@@ -296,6 +294,20 @@ Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) 
   return process.run_until_stopped(
       {.metrics_address = get_watchdog_metrics_address(pair.controllers[node->node_index]),
        .metric_sources = {source}});
+}
+
+}  // namespace
+
+Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
+  return run_restartable(std::bind_front(serve_pools, std::cref(cluster), std::cref(options)));
+}
+
+Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
+  return run_restartable(std::bind_front(serve_disks, std::cref(cluster), std::cref(options)));
+}
+
+Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) {
+  return run_restartable(std::bind_front(watch_controller, std::cref(cluster), std::cref(options)));
 }
 
 }  // namespace pairstore

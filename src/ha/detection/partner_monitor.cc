@@ -192,6 +192,17 @@ void PartnerMonitor::handle_echo_state(const EchoState& state) {
   }
 }
 
+Status PartnerMonitor::request_watchdog_restart() {
+  if (!is_watchdog_up()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the watchdog of {} is silent",
+                      partner_endpoint_.node_name);
+  }
+  proto::WatchdogReply reply;
+  reply.set_is_restart_requested(true);
+  watchdog_connection_->send_message(FrameType::kWatchdogReply, reply);
+  return {};
+}
+
 void PartnerMonitor::request_test_alert() {
   if (!watchdog_connection_) return;
   proto::WatchdogReply reply;

@@ -82,6 +82,11 @@ class PartnerMonitor {
 
   [[nodiscard]] bool is_watchdog_up() const { return watchdog_connection_ && report_; }
   void request_test_alert();
+  // Empty unless the watchdog is up and reports its process.
+  [[nodiscard]] proto::ProcessStatus get_watchdog_process() const {
+    return is_watchdog_up() ? report_->process() : proto::ProcessStatus();
+  }
+  Status request_watchdog_restart();
   [[nodiscard]] uint64_t get_test_alert_count() const { return test_alert_count_; }
 
  private:

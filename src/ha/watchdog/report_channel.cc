@@ -10,11 +10,13 @@ constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 }  // namespace
 
 ReportChannel::ReportChannel(Runtime& runtime, const PoolLocator& pool, size_t partner_index,
-                             const proto::WatchdogReport& report, const Logger& logger)
+                             const proto::WatchdogReport& report, ProcessControl* process,
+                             const Logger& logger)
     : runtime_(runtime),
       endpoint_(get_controller_endpoint(pool, partner_index)),
       settings_(pool.get_settings()),
       report_(report),
+      process_(process),
       logger_(logger),
       timer_(runtime.create_timer([this] { handle_timer(); })) {
   timer_->start(Duration::zero());
@@ -22,8 +24,14 @@ ReportChannel::ReportChannel(Runtime& runtime, const PoolLocator& pool, size_t p
 
 void ReportChannel::send_report() {
   if (!connection_) connect();
-  connection_->send_message(FrameType::kWatchdogReport, report_);
+  connection_->send_message(FrameType::kWatchdogReport, make_report());
   timer_->start(settings_.watchdog.keepalive_interval);
+}
+
+proto::WatchdogReport ReportChannel::make_report() const {
+  proto::WatchdogReport report = report_;
+  if (process_ != nullptr) *report.mutable_process() = process_->get_status();
+  return report;
 }
 
 void ReportChannel::connect() {
@@ -63,8 +71,9 @@ void ReportChannel::handle_frame(FrameType type, ByteSpan body) {
   if (std::exchange(logged_error_code_, ErrorCode::kOk) != ErrorCode::kOk) {
     logger_.log_info("reporting to pool {} on {}", endpoint_.pool_name, endpoint_.node_name);
   }
+  if (reply->is_restart_requested() && process_ != nullptr) process_->begin_restart();
   if (reply->is_test_requested() && connection_->get_queued_bytes() < kMaxQueuedBytes) {
-    proto::WatchdogReport test_alert = report_;
+    proto::WatchdogReport test_alert = make_report();
     test_alert.set_is_test_alert(true);
     connection_->send_message(FrameType::kWatchdogReport, test_alert);
   }

@@ -5,6 +5,7 @@
 #include "base/logger.h"
 #include "config/cluster_config.h"
 #include "protocol/connection.h"
+#include "protocol/process_control.h"
 #include "protocol/watchdog.pb.h"
 
 namespace pairstore {
@@ -12,9 +13,9 @@ namespace pairstore {
 // Keeps one pool on the partner informed of the latest report, across reconnections.
 class ReportChannel {
  public:
-  // report and logger must outlive the channel.
+  // report, process and logger must outlive the channel. process may be null.
   ReportChannel(Runtime& runtime, const PoolLocator& pool, size_t partner_index,
-                const proto::WatchdogReport& report, const Logger& logger);
+                const proto::WatchdogReport& report, ProcessControl* process, const Logger& logger);
   ReportChannel(const ReportChannel&) = delete;
   ReportChannel& operator=(const ReportChannel&) = delete;
 
@@ -22,6 +23,7 @@ class ReportChannel {
   void send_report();
 
  private:
+  [[nodiscard]] proto::WatchdogReport make_report() const;
   void connect();
   void disconnect(const Error& error);
   void handle_timer();
@@ -31,6 +33,7 @@ class ReportChannel {
   const Endpoint endpoint_;
   const Settings& settings_;
   const proto::WatchdogReport& report_;
+  ProcessControl* process_;
   const Logger& logger_;
   std::unique_ptr<Timer> timer_;  // Expires when a keepalive or a reconnection is due.
   std::unique_ptr<Connection> connection_;

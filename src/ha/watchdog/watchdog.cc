@@ -32,7 +32,8 @@ class PollingWatchdog final : public Watchdog {
     report_.set_controller(pair.controllers[options.controller_index].name);
     for (size_t pool_index = 0; pool_index < pair.pools.size(); ++pool_index) {
       const PoolLocator pool{options.cluster, options.pair_index, pool_index};
-      channels_.emplace_back(runtime, pool, 1 - options.controller_index, report_, logger_);
+      channels_.emplace_back(runtime, pool, 1 - options.controller_index, report_, options.process,
+                             logger_);
     }
   }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "protocol/process_control.h"
 #include "protocol/watchdog.pb.h"
 #include "runtime/runtime.h"
 
@@ -48,13 +49,14 @@ class Watchdog {
 struct WatchdogOptions {
   const ClusterConfig* cluster = nullptr;
   size_t pair_index = 0;
-  size_t controller_index = 0;  // Of the observed controller.
+  size_t controller_index = 0;        // Of the observed controller.
+  ProcessControl* process = nullptr;  // Of the watchdog. Optional.
 };
 
 // The period at which the watchdog polls the progress counters.
 Duration get_progress_interval(const Settings& settings);
 
-// monitor and options.cluster must outlive the Watchdog.
+// monitor, options.cluster and options.process must outlive the Watchdog.
 std::unique_ptr<Watchdog> start_watchdog(Runtime& runtime, ControllerMonitor& monitor,
                                          const WatchdogOptions& options);
 

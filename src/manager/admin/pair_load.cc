@@ -1,10 +1,11 @@
 #include "manager/admin/pair_load.h"
 
-#include <algorithm>
+#include "manager/admin/running_configuration.h"
+#include "protocol/pool_space.h"
 
 namespace pairstore {
 
-double estimate_survivor_load(std::span<const PoolView> pair_views) {
+SurvivorLoad measure_survivor_load(std::span<const PoolView> pair_views) {
   double writes_per_second = 0;
   double busy_core_count = 0;
   uint32_t core_count = UINT32_MAX;
@@ -16,8 +17,20 @@ double estimate_survivor_load(std::span<const PoolView> pair_views) {
     }
   }
   const Settings& settings = pair_views.front().pool.get_settings();
-  return std::max(writes_per_second / settings.placement.survivor_writes_per_second,
-                  busy_core_count / core_count);
+  return {writes_per_second / settings.placement.survivor_writes_per_second,
+          busy_core_count / core_count};
+}
+
+uint64_t get_capacity_bytes(const PoolView& view) {
+  const proto::PoolStatus& status = view.get_best_reply();
+  return get_usable_capacity_bytes(
+      status.space(), get_running_configuration(view.pool, status).pool.capacity_bytes);
+}
+
+uint64_t get_taken_bytes(const PoolView& view) {
+  const proto::PoolStatus& status = view.get_best_reply();
+  return status.used_bytes() + status.space().reserved_bytes() -
+         std::min(status.used_bytes(), status.space().deleted_bytes());
 }
 
 }  // namespace pairstore

@@ -6,9 +6,11 @@
 #include "ha/mailbox/mailbox_quorum.h"
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
+#include "manager/admin/node_restart.h"
 #include "manager/admin/running_configuration.h"
 #include "protocol/feature_level.h"
 #include "protocol/host_paths.h"
+#include "protocol/process_control.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -53,6 +55,27 @@ Status check_configuration_change(const PoolView& view, size_t restarting_index)
   return check_compatibility(view.pool, view.record);
 }
 
+bool is_unused_by_pool(const PoolView& view, size_t shelf_index) {
+  const auto& states = view.get_best_reply().shelves();
+  return std::cmp_less(shelf_index, states.size()) &&
+         states[static_cast<int>(shelf_index)] == proto::PoolStatus::SHELF_STATE_UNUSED;
+}
+
+// Until the owner has a session with a shelf's new process, it may not have noticed the restart,
+// and so would still report full redundancy. shelf_index is nullopt for a watchdog.
+Status check_node_rejoined(const PoolView& view, std::optional<size_t> shelf_index,
+                           uint64_t start_id) {
+  std::string problem = view.get_redundancy_problem();
+  const auto& processes = view.get_best_reply().shelf_processes();
+  if (problem.empty() && shelf_index && !is_unused_by_pool(view, *shelf_index) &&
+      (std::cmp_greater_equal(*shelf_index, processes.size()) ||
+       processes[static_cast<int>(*shelf_index)].start_id() != start_id)) {
+    problem = "has no session with the new shelf process";
+  }
+  if (problem.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "{} {}", view.pool.get_pool().name, problem);
+}
+
 // Restarts one controller.
 class ControllerRestart {
  public:
@@ -78,10 +101,7 @@ class ControllerRestart {
       status = find_first_error(co_await give_back_to_controller(runtime_, controller_, options_));
     }
     if (status) status = co_await wait_until_redundant(options_.timeout);
-    if (status) co_return status;
-    co_return make_error(status.error().code,
-                         "stopped at {}: {}; repair that, and continue with --from {}", name,
-                         status.error().message, pair.name);
+    co_return status;
   }
 
   // Requires that run_steps() has succeeded.
@@ -171,30 +191,155 @@ class ControllerRestart {
   FeatureLevel feature_level_ = 0;  // That the controller supports.
 };
 
-}  // namespace
+class ClusterRestart {
+ public:
+  ClusterRestart(Runtime& runtime, const RestartPlan& plan, const MoveOptions& options)
+      : runtime_(runtime), plan_(plan), options_(options) {}
 
-Task<Status> restart_pairs(Runtime& runtime, std::vector<std::vector<PoolLocator>> pairs,
-                           MoveOptions options) {
-  options.keeps_automatic_giveback = true;  // The restart may still be refused.
-  std::vector<std::string> outdated_names;
-  for (const std::vector<PoolLocator>& pools : pairs) {
-    for (size_t index = 0; index < kControllerCount; ++index) {
-      ControllerRestart restart(runtime, {pools, index}, options);
-      const Status status = co_await restart.run_steps();
-      if (!status) co_return status;
-      if (restart.is_earlier_release()) {
-        outdated_names.push_back(pools.front().get_pair().controllers[index].name);
+  Task<Status> run_steps() {
+    const ClusterConfig& config = *plan_.pairs.front().front().cluster;
+    for (const ManagerConfig& manager : config.managers) {
+      if (!plan_.includes_managers) break;
+      const Task<Result<uint64_t>> restart =
+          restart_process(locate_manager_process(config, manager));
+      if (const Result<uint64_t> start_id = co_await restart; !start_id) {
+        co_return make_error(start_id.error().code,
+                             "stopped at {}: {}; repair that, and repeat the command", manager.name,
+                             start_id.error().message);
       }
     }
+    std::vector<Task<>> tasks;
+    while (tasks.size() < std::min(plan_.max_concurrent_pair_count, plan_.pairs.size())) {
+      tasks.push_back(restart_next_pairs());
+    }
+    for (const Task<>& task : tasks) co_await task;
+    co_return errors_.empty() ? check_releases() : describe_errors();
   }
-  if (outdated_names.empty()) co_return Status();
-  // Those releases execute their old file again if it was renamed instead of replaced.
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "every controller has restarted, but an earlier release than this command's still runs on "
-      "{}; to upgrade each, install the program, run `pairstore takeover CONTROLLER`, restart its "
-      "service and run `pairstore giveback CONTROLLER`",
-      fmt::join(outdated_names, ", "));
+
+ private:
+  using Pools = std::vector<PoolLocator>;
+
+  Task<> restart_next_pairs() {
+    while (errors_.empty() && next_pair_index_ < plan_.pairs.size()) {
+      const size_t index = next_pair_index_++;
+      Status status = co_await restart_controllers(plan_.pairs[index]);
+      if (status && plan_.includes_shelves_and_watchdogs) {
+        status = co_await restart_other_nodes(plan_.pairs[index]);
+      }
+      if (!status) errors_.emplace(index, status.error());
+    }
+  }
+
+  static Status make_stop_error(const std::string& node_name, const Error& error) {
+    return make_error(error.code, "stopped at {}: {}", node_name, error.message);
+  }
+
+  Task<Status> restart_controllers(const Pools& pools) {
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      const std::string& name = pools.front().get_pair().controllers[index].name;
+      ControllerRestart restart(runtime_, {pools, index}, options_);
+      const Status status = co_await restart.run_steps();
+      if (!status) co_return make_stop_error(name, status.error());
+      if (restart.is_earlier_release()) outdated_controller_names_.push_back(name);
+    }
+    co_return Status();
+  }
+
+  Task<Status> restart_other_nodes(const Pools& pools) {
+    const size_t shelf_count = pools.front().get_pair().shelves.size();
+    for (size_t index = 0; index < kControllerCount + shelf_count; ++index) {
+      const std::optional<size_t> shelf_index =
+          index < kControllerCount ? std::nullopt : std::optional(index - kControllerCount);
+      const NodeProcess node = shelf_index
+                                   ? locate_shelf_process(runtime_, pools.front(), *shelf_index)
+                                   : locate_watchdog_process(runtime_, pools.front(), index);
+      // A retired shelf may be powered off.
+      if (shelf_index && co_await is_shelf_unused(pools, *shelf_index)) continue;
+      const Task<Result<uint64_t>> restart = restart_process(node);
+      const Result<uint64_t> start_id = co_await restart;
+      if (!start_id) co_return make_stop_error(node.name, start_id.error());
+      const Status status = co_await wait_until_rejoined(pools, shelf_index, *start_id);
+      if (!status) co_return make_stop_error(node.name, status.error());
+    }
+    co_return Status();
+  }
+
+  Task<bool> is_shelf_unused(const Pools& pools, size_t shelf_index) {
+    const std::vector<PoolView> views =
+        co_await fetch_pool_views(runtime_, pools, kDefaultStatusTimeout);
+    co_return std::ranges::all_of(views, [shelf_index](const PoolView& view) {
+      return is_unused_by_pool(view, shelf_index);
+    });
+  }
+
+  // Returns the new process's start ID, or 0 if the node cannot restart on request.
+  Task<Result<uint64_t>> restart_process(NodeProcess node) {
+    options_.report_progress("restarting " + node.name);
+    const Task<Result<proto::ProcessStatus>> restart =
+        restart_node(runtime_, node, options_.timeout);
+    const Result<proto::ProcessStatus> process = co_await restart;
+    if (!process) co_return forward_error(process);
+    if (process->version() != get_program_version()) outdated_node_names_.push_back(node.name);
+    co_return process->start_id();
+  }
+
+  Task<Status> wait_until_rejoined(const Pools& pools, std::optional<size_t> shelf_index,
+                                   uint64_t start_id) {
+    const TimePoint deadline = runtime_.get_time() + options_.timeout;
+    while (true) {
+      const std::vector<PoolView> views =
+          co_await fetch_pool_views(runtime_, pools, kDefaultStatusTimeout);
+      Status status;
+      for (const PoolView& view : views) {
+        if (status) status = check_node_rejoined(view, shelf_index, start_id);
+      }
+      if (status || runtime_.get_time() >= deadline) co_return status;
+      co_await sleep_for(runtime_, kRestartPollInterval);
+    }
+  }
+
+  [[nodiscard]] Status describe_errors() const {
+    std::vector<std::string> messages;
+    for (const auto& [index, error] : errors_) messages.push_back(error.message);
+    const auto& [first_index, first_error] = *errors_.begin();
+    return make_error(first_error.code, "{}; repair that, and continue with --from {}",
+                      fmt::join(messages, "; "), plan_.pairs[first_index].front().get_pair().name);
+  }
+
+  [[nodiscard]] Status check_releases() const {
+    // Those releases execute their old file again if it was renamed instead of replaced.
+    if (!outdated_controller_names_.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "every controller has restarted, but an earlier release than this "
+                        "command's still runs on "
+                        "{}; to upgrade each, install the program, run `pairstore takeover "
+                        "CONTROLLER`, restart its "
+                        "service and run `pairstore giveback CONTROLLER`",
+                        fmt::join(outdated_controller_names_, ", "));
+    }
+    if (outdated_node_names_.empty()) return {};
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "another release than this command's {} still runs on {}; install the program "
+        "there, and restart each service, one at a time",
+        get_program_version(), fmt::join(outdated_node_names_, ", "));
+  }
+
+  Runtime& runtime_;
+  const RestartPlan& plan_;
+  const MoveOptions& options_;
+  size_t next_pair_index_ = 0;
+  std::map<size_t, Error> errors_;  // By index in plan_.pairs.
+  std::vector<std::string> outdated_controller_names_;
+  std::vector<std::string> outdated_node_names_;
+};
+
+}  // namespace
+
+Task<Status> restart_nodes(Runtime& runtime, RestartPlan plan, MoveOptions options) {
+  options.keeps_automatic_giveback = true;  // The restart may still be refused.
+  ClusterRestart restart(runtime, plan, options);
+  co_return co_await restart.run_steps();
 }
 
 }  // namespace pairstore

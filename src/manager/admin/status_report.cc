@@ -1,8 +1,11 @@
 #include "manager/admin/status_report.h"
 
 #include <algorithm>
+#include <future>
 
+#include "config/topology.h"
 #include "manager/admin/host_path_report.h"
+#include "manager/admin/node_restart.h"
 #include "manager/admin/pair_load.h"
 #include "manager/admin/running_configuration.h"
 #include "protocol/disk_health.h"
@@ -16,6 +19,9 @@ namespace {
 using PairViews = std::span<const PoolView>;  // All pools of one pair.
 
 std::string_view format_state(bool is_up) { return is_up ? "up" : "down"; }
+
+// Null for a node that is down, or whose release reports none.
+Json format_version(const std::string& version) { return version.empty() ? Json() : Json(version); }
 
 // Where new writes become durable.
 std::string_view format_log_location(const proto::MailboxRecord& record) {
@@ -38,12 +44,14 @@ Json describe_controller(PairViews views, size_t index) {
   bool is_link_up = true;
   bool has_authentication_error = false;
   Json certificate_days_left;
+  std::string version;
   proto::ControllerHealth health;  // Has each fault that any pool reports.
   for (const PoolView& view : views) {
     const Result<proto::PoolStatus>& reply = view.replies[index];
     const Result<proto::PoolStatus>& partner_reply = view.replies[1 - index];
     if (!reply && reason.empty()) reason = reply.error().message;
     if (reply) health.MergeFrom(reply->health());
+    if (reply) version = reply->version();
     has_authentication_error |= !reply && is_authentication_error(reply.error());
     if (reply && reply->has_certificate_days_left())
       certificate_days_left = reply->certificate_days_left();
@@ -55,6 +63,7 @@ Json describe_controller(PairViews views, size_t index) {
           {"pair", views.front().pool.get_pair().name},
           {"partner", views.front().get_controller_name(1 - index)},
           {"state", format_state(reason.empty())},
+          {"version", format_version(version)},
           {"reason", reason},
           {"authentication_failed", has_authentication_error},
           {"certificate_days_left", certificate_days_left},
@@ -64,12 +73,26 @@ Json describe_controller(PairViews views, size_t index) {
           {"watchdog", is_partner_up ? format_state(is_watchdog_up) : "unknown"}};
 }
 
+Json describe_watchdog(PairViews views, size_t index, const Json& controller) {
+  const Result<proto::PoolStatus>& partner_reply = views.front().replies[1 - index];
+  const PairConfig& pair = views.front().pool.get_pair();
+  return {{"name", get_watchdog_name(pair.controllers[index])},
+          {"pair", pair.name},
+          {"state", controller["watchdog"]},
+          {"version",
+           format_version(partner_reply ? partner_reply->partner_watchdog().version() : "")}};
+}
+
 // Reports the worst state that the shelf has for any pool.
 Json describe_shelf(PairViews views, size_t index) {
   constexpr std::array kStateNames{"down", "slow", "repairing", "up", "unused", "unknown"};
   size_t state = kStateNames.size() - 1;
   std::string reason;
+  std::string version;
   for (const PoolView& view : views) {
+    const auto& processes = view.get_best_reply().shelf_processes();
+    if (version.empty() && std::cmp_less(index, processes.size()))
+      version = processes[index].version();
     const auto& problems = view.get_best_reply().shelf_problems();
     if (reason.empty() && std::cmp_less(index, problems.size())) reason = problems[index];
     const auto& shelves = view.get_best_reply().shelves();
@@ -87,6 +110,7 @@ Json describe_shelf(PairViews views, size_t index) {
   return {{"name", pair.shelves[index].name},
           {"pair", pair.name},
           {"state", kStateNames[state]},
+          {"version", format_version(version)},
           {"reason", reason}};
 }
 
@@ -232,6 +256,24 @@ Json describe_pool(const PoolView& view) {
 
 }  // namespace
 
+Json describe_managers(const ClusterConfig& config, Duration timeout) {
+  std::vector<std::future<Result<proto::ProcessStatus>>> requests;
+  requests.reserve(config.managers.size());
+  for (const ManagerConfig& manager : config.managers) {
+    requests.push_back(std::async(std::launch::async, fetch_manager_status, std::cref(config),
+                                  std::cref(manager), timeout));
+  }
+  Json managers = Json::array();
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const Result<proto::ProcessStatus> process = requests[index].get();
+    managers.push_back({{"name", config.managers[index].name},
+                        {"state", format_state(process.has_value())},
+                        {"version", format_version(process ? process->version() : "")},
+                        {"reason", process ? "" : process.error().message}});
+  }
+  return managers;
+}
+
 Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> views) {
   Json report;
   for (const PairConfig& pair : config.pairs) {
@@ -239,6 +281,8 @@ Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> vie
     views = views.subspan(pair.pools.size());
     for (size_t index = 0; index < kControllerCount; ++index) {
       report["controllers"].push_back(describe_controller(pair_views, index));
+      report["watchdogs"].push_back(
+          describe_watchdog(pair_views, index, report["controllers"].back()));
     }
     for (size_t index = 0; index < pair.shelves.size(); ++index) {
       report["shelves"].push_back(describe_shelf(pair_views, index));

@@ -12,4 +12,7 @@ inline constexpr uint64_t kNearlyFullPercent = 80;
 // Returns the document of `pairstore status --json`. views is the result of fetch_pool_views().
 Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> views);
 
+// Asks each manager, and blocks for up to timeout.
+Json describe_managers(const ClusterConfig& config, Duration timeout);
+
 }  // namespace pairstore

@@ -14,8 +14,8 @@ namespace {
 
 constexpr size_t kMaxPrintedNameCount = 20;
 
-// The ID of a recorded group, the name and time of a possible one, or the selector of a volume
-// group or a schedule.
+// The ID of a recorded group, the name and time of a possible one, the selector of a volume
+// group or a schedule, or a volume's name.
 using GroupKey = std::variant<uint64_t, std::pair<std::string, int64_t>, std::string>;
 
 std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope scope) {
@@ -29,6 +29,13 @@ std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope
 
 std::vector<GroupKey> list_group_keys(const proto::VolumeInfo& info, GroupScope scope) {
   std::vector<GroupKey> keys;
+  const bool is_deleted = info.protection().has_deletion();
+  if (scope == GroupScope::kRecorded && is_deleted) return keys;
+  // A volume can be undeleted under its name only in the pool of that name's snapshots.
+  if (scope == GroupScope::kRecordedOrPossible) {
+    keys.emplace_back(is_deleted ? info.protection().deletion().item().name()
+                                 : split_snapshot_name(info.name()).first);
+  }
   if (const auto key = find_group_key(info, scope)) keys.push_back(*key);
   if (const std::string& name = info.protection().group_name(); !name.empty()) {
     keys.emplace_back(std::string(kGroupSelector) + name);

@@ -8,29 +8,11 @@
 namespace pairstore {
 namespace {
 
-// Bounds the delay that an unrelated offline pool adds.
-constexpr Duration kFirstSearchTimeout = std::chrono::seconds(1);
-
 Result<Uuid> parse_uuid_parameter(const ApiRequest& request) {
   const std::string& text = request.parameters.at("uuid");
   if (const std::optional<Uuid> uuid = Uuid::from_text(text)) return *uuid;
   return make_error(ErrorCode::kInvalidArgument,
                     "'{}' is not a UUID; see `pairstore volume list --deleted`", text);
-}
-
-Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout) {
-  Result<LocatedVolume> volume = make_missing_deletion_error(uuid.to_text());
-  for (const Duration attempt_timeout : {std::min(kFirstSearchTimeout, timeout), timeout}) {
-    const auto selection =
-        select_volumes(manager, kDeletedVolumeSelector, uuid.to_text(), attempt_timeout);
-    if (!selection) return forward_error(selection);
-    for (const LocatedVolume& candidate : selection->volumes) {
-      if (candidate.info.identity().uuid() == uuid.to_bytes()) return candidate;
-    }
-    if (selection->errors.empty()) return make_missing_deletion_error(uuid.to_text());
-    volume = std::unexpected(selection->errors.front());
-  }
-  return volume;
 }
 
 Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& request) {
@@ -42,10 +24,11 @@ Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& req
       select_volumes(manager, kDeletedVolumeSelector, name, request.timeout);
   if (!selection) return forward_error(selection);
   // In one pool, the IDs order the deletions even if the clock has stepped.
-  const auto is_in_first_pool = [&](const LocatedVolume& volume) {
-    return volume.pool.get_pool().name == selection->volumes.front().pool.get_pool().name;
+  const auto is_from_first_pool = [&](const LocatedVolume& volume) {
+    return !volume.info.protection().deletion().has_moved() &&
+           volume.pool.get_pool().name == selection->volumes.front().pool.get_pool().name;
   };
-  if (!std::ranges::all_of(selection->volumes, is_in_first_pool)) {
+  if (!std::ranges::all_of(selection->volumes, is_from_first_pool)) {
     std::ranges::stable_sort(selection->volumes, {}, [](const LocatedVolume& volume) {
       return std::pair(volume.info.name(), volume.info.protection().deletion().unix_milliseconds());
     });

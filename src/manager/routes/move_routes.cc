@@ -5,8 +5,10 @@
 #include "manager/catalog/request_records.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/routes/lost_destination.h"
-#include "manager/routes/volume_queries.h"
+#include "manager/routes/move_contents.h"
+#include "manager/routes/protection_queries.h"
 #include "protocol/move_rules.h"
+#include "protocol/protection_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -129,16 +131,22 @@ Result<ApiResponse> make_move_response(Manager& manager, const Result<LocatedMov
   return make_json_response(describe_requested_move(manager, *move));
 }
 
-// A lower bound, which omits the blocks that only several snapshots share.
+// The pool itself refuses the name of a deleted volume that it lacks.
+Result<PoolLocator> locate_source(Manager& manager, std::vector<std::string> names,
+                                  Duration timeout) {
+  const std::optional<Uuid> uuid = names.empty() ? std::nullopt : parse_transit_name(names.front());
+  std::erase_if(names,
+                [](const std::string& name) { return parse_transit_name(name).has_value(); });
+  if (!names.empty() || !uuid) return locate_common_pool(manager, names, timeout);
+  const Result<LocatedVolume> deleted = fetch_deleted_volume(manager, *uuid, timeout);
+  return deleted ? Result<PoolLocator>(deleted->pool) : forward_error(deleted);
+}
+
 uint64_t estimate_required_bytes(const proto::QueryResult& contents, const NameSet& volume_names) {
   uint64_t required_bytes = 0;
   for (const proto::VolumeInfo& volume : contents.volumes()) {
     if (!volume_names.contains(split_snapshot_name(volume.name()).first)) continue;
-    if (is_snapshot_name(volume.name())) {
-      required_bytes += volume.exclusive_bytes();
-    } else {
-      required_bytes += volume.limits().is_reserved() ? volume.size_bytes() : volume.used_bytes();
-    }
+    required_bytes += estimate_moved_bytes(volume);
   }
   return required_bytes;
 }
@@ -174,8 +182,10 @@ Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move
     if (pool.get_pool().name == expected_pool_name) return pool;
   }
   const NameSet names(move.volume_names.begin(), move.volume_names.end());
-  const auto contents = manager.pools.query_pool(
-      move.source, names.size() == 1 ? make_family_selector(*names.begin()) : "", timeout);
+  const auto contents =
+      names.size() == 1 && !parse_transit_name(*names.begin())
+          ? manager.pools.query_pool(move.source, make_family_selector(*names.begin()), timeout)
+          : query_movable_contents(manager, move.source, timeout);
   if (!contents) return forward_error(contents);
   const proto::VolumeInfo* volume = find_volume_info(*contents, move.volume_names.front());
   return manager.placer.choose_pool(
@@ -191,7 +201,7 @@ Status extend_to_groups(Manager& manager, const std::string& scope_name, Duratio
     return make_error(ErrorCode::kInvalidArgument,
                       "with_group is '{}'; use 'recorded' or 'possible'", scope_name);
   }
-  const auto contents = manager.pools.query_pool(move.source, {}, timeout);
+  const auto contents = query_movable_contents(manager, move.source, timeout);
   if (!contents) return forward_error(contents);
   const NameSet names = add_group_members(
       *contents, {move.volume_names.begin(), move.volume_names.end()},
@@ -217,7 +227,7 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
     if (earlier || earlier.error().code != ErrorCode::kNotFound)
       return make_move_response(manager, earlier);
   }
-  const auto source = locate_common_pool(manager, parameters.volume_names, request.timeout);
+  const auto source = locate_source(manager, parameters.volume_names, request.timeout);
   if (!source) return forward_error(source);
   if (!source_pair_name.empty() && source->get_pair().name != source_pair_name) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -308,7 +318,7 @@ Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
   for (const PoolLocator& pool : *pools) {
     if (status) status = manager.catalog.fence_pool(pool, request.timeout);
     const auto contents =
-        status ? manager.pools.query_pool(pool, {}, request.timeout) : forward_error(status);
+        status ? query_movable_contents(manager, pool, request.timeout) : forward_error(status);
     if (!contents) return forward_error(contents);
     absl::c_move(group_volumes(*contents, GroupScope::kRecordedOrPossible),
                  std::back_inserter(groups));

@@ -111,7 +111,7 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
   return manager.catalog.synchronize_pools(pools, timeout);
 }
 
-// A drain leaves the deleted volumes behind.
+// Those that were deleted since the drain, or that it could not move.
 Json list_remaining_deletions(Manager& manager, const std::vector<PoolLocator>& pools,
                               Duration timeout) {
   Json response = Json::object();
@@ -122,6 +122,21 @@ Json list_remaining_deletions(Manager& manager, const std::vector<PoolLocator>& 
       response["deleted_volumes"].push_back(volume.name());
   }
   return response;
+}
+
+// Neither a drain nor the check that a pair is empty works without its pools.
+Status check_pair_is_online(Manager& manager, const std::vector<PoolLocator>& pools,
+                            Duration timeout) {
+  const auto listings = manager.pools.query_moves(pools, make_list_moves_query(), timeout);
+  for (const Result<proto::MoveQueryResult>& listing : listings) {
+    if (listing) continue;
+    return make_error(
+        listing.error().code,
+        "{0} is offline: {1}; if it is lost for good, with its volumes, stop its nodes, "
+        "delete it from the managers' cluster file, and run `pairstore pair remove {0}` again",
+        pools.front().get_pair().name, listing.error().message);
+  }
+  return {};
 }
 
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
@@ -135,6 +150,8 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
         // The operator has given up a pair that is no longer in the cluster file.
         if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
         if (state == PairState::kUnused) return {};
+        if (Status online = check_pair_is_online(manager, *pools, request.timeout); !online)
+          return online;
         if (state == PairState::kDraining) {
           // In this order, a move that ends between the two checks has left its volumes here.
           const Status idle = check_no_export_targets(manager, previous, *pools, request.timeout);

@@ -50,6 +50,23 @@ Result<Selection> select_volumes(Manager& manager, std::string_view prefix, cons
   return selection;
 }
 
+Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout) {
+  // Bounds the delay that an unrelated offline pool adds.
+  constexpr Duration kFirstSearchTimeout = std::chrono::seconds(1);
+  Result<LocatedVolume> volume = make_missing_deletion_error(uuid.to_text());
+  for (const Duration attempt_timeout : {std::min(kFirstSearchTimeout, timeout), timeout}) {
+    const auto selection =
+        select_volumes(manager, kDeletedVolumeSelector, uuid.to_text(), attempt_timeout);
+    if (!selection) return forward_error(selection);
+    for (const LocatedVolume& candidate : selection->volumes) {
+      if (candidate.info.identity().uuid() == uuid.to_bytes()) return candidate;
+    }
+    if (selection->errors.empty()) return make_missing_deletion_error(uuid.to_text());
+    volume = std::unexpected(selection->errors.front());
+  }
+  return volume;
+}
+
 Result<std::vector<LocatedVolume>> fetch_members(Manager& manager, std::string_view kind,
                                                  const std::string& name, Duration timeout) {
   if (const Status status = validate_volume_name(name, kind); !status) return forward_error(status);

@@ -16,6 +16,8 @@ struct Selection {
 Result<Selection> select_volumes(Manager& manager, std::string_view prefix, const std::string& name,
                                  Duration timeout);
 
+Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout);
+
 // Returns the volumes of a group or a schedule, by name, after any cutover that hides them. kind is
 // "group" or "schedule". Fails with kNotFound only if every pool has answered.
 Result<std::vector<LocatedVolume>> fetch_members(Manager& manager, std::string_view kind,

@@ -133,6 +133,7 @@ Result<ApiResponse> export_remote(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   const bool is_rotation = body.read_boolean("rotate").value_or(false);
   const std::vector<std::string> pair_names = body.read_strings("pairs");
+  const std::optional<uint64_t> quota_bytes = body.read_count("quota_bytes");
   Status status = body.check_keys();
   if (status) status = validate_replication_name(name, "remote");
   const auto membership = status ? manager.catalog.read_membership() : forward_error(status);
@@ -142,7 +143,8 @@ Result<ApiResponse> export_remote(Manager& manager, const ApiRequest& request) {
   status = check_remotes_supported(manager, membership->list_member_pools(), request.timeout / 2);
   if (!status) return forward_error(status);
 
-  const auto register_remote = [is_rotation](proto::HostRecord& host) -> Status {
+  const auto register_remote = [is_rotation, quota_bytes](proto::HostRecord& host) -> Status {
+    if (quota_bytes) host.set_quota_bytes(*quota_bytes);
     if (is_host_deleted(host)) {
       host.set_registration_id(generate_remote_id());
     } else if (!host.is_remote()) {
@@ -238,15 +240,15 @@ Result<ApiResponse> list_remotes(Manager& manager, const ApiRequest& request) {
   if (!hosts) return forward_error(hosts);
   std::map<std::string, Json> remotes;
   const auto get_entry = [&remotes](const std::string& name) -> Json& {
-    const Json entry{{"name", name},
-                     {"can_send_here", false},
-                     {"can_receive", false},
-                     {"tls", nullptr},
-                     {"pools", Json::array()}};
+    const Json entry{{"name", name},     {"can_send_here", false}, {"can_receive", false},
+                     {"quota_bytes", 0}, {"tls", nullptr},         {"pools", Json::array()}};
     return remotes.try_emplace(name, entry).first->second;
   };
   for (const auto& [name, host] : *hosts) {
-    if (host.is_remote()) get_entry(name.substr(kRemoteHostPrefix.size()))["can_send_here"] = true;
+    if (!host.is_remote()) continue;
+    Json& entry = get_entry(name.substr(kRemoteHostPrefix.size()));
+    entry["can_send_here"] = true;
+    entry["quota_bytes"] = host.quota_bytes();
   }
   for (const auto& [name, record] : *records) {
     proto::RemoteSite site;

@@ -46,6 +46,7 @@ std::vector<Route> list_replication_routes();
 std::vector<Route> list_pair_routes();
 std::vector<Route> list_pool_routes();
 std::vector<Route> list_move_routes();
+std::vector<Route> list_balance_routes();
 std::vector<Route> list_token_routes();
 std::vector<Route> list_relay_routes();
 std::vector<Route> list_audit_routes();

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "manager/admin/node_restart.h"
 #include "manager/routes/route.h"
 
 namespace pairstore {
@@ -21,9 +22,35 @@ Result<ApiResponse> describe_routes(Manager&, const ApiRequest&) {
   return make_json_response({{"routes", routes}});
 }
 
+Result<ApiResponse> describe_process(Manager& manager, const ApiRequest& /*request*/) {
+  if (manager.process == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "this API is not that of a manager's process");
+  }
+  return make_json_response(
+      encode_process_status(manager.node.name, manager.process->get_status()));
+}
+
+Result<ApiResponse> restart_process(Manager& manager, const ApiRequest& request) {
+  Result<ApiResponse> response = describe_process(manager, request);
+  if (response) manager.process->begin_restart();
+  return response;
+}
+
 std::vector<Route> list_service_routes() {
   return {{"GET", "/v1/health", Role::kAnonymous, report_health},
-          {"GET", "/v1/routes", Role::kReadOnly, describe_routes}};
+          {"GET", "/v1/routes", Role::kReadOnly, describe_routes},
+          {.method = "GET",
+           .path = "/v1/process",
+           .required_role = Role::kReadOnly,
+           .handle = describe_process,
+           .is_for_recovery = true},
+          {.method = "POST",
+           .path = "/v1/process/restart",
+           .required_role = Role::kOperator,
+           .handle = refuse_options<restart_process>,
+           .is_for_recovery = true,
+           .is_repeatable = true}};
 }
 
 const std::vector<Route>& get_routes() {
@@ -36,7 +63,7 @@ const std::vector<Route>& get_routes() {
              list_replication_routes,    list_pair_routes,       list_pool_routes,
              list_move_routes,           list_token_routes,      list_relay_routes,
              list_audit_routes,          list_attachment_routes, list_monitoring_routes,
-             list_activity_routes,       list_console_routes,
+             list_activity_routes,       list_console_routes,    list_balance_routes,
          }) {
       std::ranges::copy(list_routes(), std::back_inserter(all_routes));
     }

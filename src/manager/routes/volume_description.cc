@@ -38,6 +38,12 @@ void add_protection(const proto::VolumeProtection& protection, Json& description
         {"name", protection.replication().name()},
         {"role", format_replication_role(protection.replication().role())}};
   }
+  if (protection.has_clone_source()) {
+    const proto::CloneSource& source = protection.clone_source();
+    description["origin"] = {{"name", source.name()},
+                             {"uuid", Uuid::from_bytes(source.uuid()).value_or(Uuid()).to_text()},
+                             {"time", format_unix_seconds(source.unix_seconds())}};
+  }
   add_label_description(protection.labels(), description);
   for (const proto::HostGroupMapping& mapping : protection.host_groups()) {
     description["host_groups"].push_back(

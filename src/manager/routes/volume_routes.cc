@@ -109,6 +109,46 @@ Result<ApiResponse> clone_volume(Manager& manager, const ApiRequest& request) {
   return add_volume(manager, request, name, {.beside_name = source_name}, command);
 }
 
+// Refuses before a client copies the snapshot to another pool in vain.
+Status check_refresh_source(Manager& manager, const std::string& name,
+                            const std::string& source_name, Duration timeout) {
+  const Result<LocatedVolume> clone = fetch_volume(manager, name, timeout);
+  const auto source = clone ? fetch_volume(manager, source_name, timeout) : forward_error(clone);
+  if (!source) return forward_error(source);
+  const proto::CloneSource& current = clone->info.protection().clone_source();
+  if (!is_refresh_source(current, source_name, source->info.protection().origin_uuid())) {
+    return make_refresh_error(name, current, source_name);
+  }
+  return {};
+}
+
+Result<ApiResponse> refresh_clone(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  Change change{.name = request.parameters.at("name")};
+  const std::string source_name = body.read_string("from");
+  proto::Command::SnapshotSet& refresh = *change.command.mutable_restore_snapshot();
+  refresh.add_volume_names(change.name);
+  std::tie(*refresh.mutable_source_volume_name(), *refresh.mutable_name()) =
+      split_snapshot_name(source_name);
+  refresh.set_intermediate_name(body.read_string("through"));
+  change.command.set_is_forced(body.read_boolean("force").value_or(false));
+  const bool is_dry_run = body.read_boolean("dry_run").value_or(false);
+  Status status = body.check_keys({"from"});
+  if (status) status = validate_volume_name(change.name);
+  if (status) status = validate_volume_or_snapshot_name(source_name);
+  if (status && !is_snapshot_name(source_name)) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a snapshot; use VOLUME@SNAPSHOT",
+                      source_name);
+  }
+  if (status && is_dry_run) {
+    status = check_refresh_source(manager, change.name, source_name, request.timeout);
+    return status ? respond_with_volume(manager, change.name, request.timeout)
+                  : forward_error(status);
+  }
+  if (!status) return forward_error(status);
+  return change_volume(manager, request, change);
+}
+
 Result<ApiResponse> resize_volume(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   Change change{.name = request.parameters.at("name")};
@@ -301,6 +341,7 @@ std::vector<Route> list_volume_routes() {
           {"PUT", "/v1/volumes/{name}/size", Role::kOperator, resize_volume},
           {"PATCH", "/v1/volumes/{name}/limits", Role::kOperator, set_volume_limits},
           {"PUT", "/v1/volumes/{name}/reserved", Role::kOperator, set_volume_reserved},
+          {"POST", "/v1/volumes/{name}/refresh", Role::kAdministrator, refresh_clone},
           {"POST", "/v1/volumes/{name}/clones", Role::kOperator, clone_volume}};
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/moves/deletion_transit.h"
 #include "pool/moves/item_registrations.h"
 #include "pool/protection/pool_time.h"
 #include "pool/protection/volume_sets.h"
@@ -258,11 +259,13 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
   move.set_max_bytes_per_second(request.max_bytes_per_second());
   move.set_volume_count(request.volume_count());
   for (const std::string& name : request.volume_names()) {
-    if (catalog_.get_digest(name).count == 0) {
+    if (catalog_.get_digest(name).count == 0 &&
+        find_deleted_by_transit_name(catalog_, name) == nullptr) {
       return make_missing_volume_error(name);
     }
   }
   if (const Status status = check_movable(move, command); !status) return forward_error(status);
+  for (const std::string& name : request.volume_names()) begin_transit(catalog_, name);
   if (existing == exports_.end()) {
     exports_.push_back(std::move(move));
   } else {
@@ -529,7 +532,10 @@ std::vector<VolumeOperation> ExportTable::delete_temporary_snapshots(
 
 void ExportTable::end_export(ExportHandle move, MoveExport::State state) {
   move->set_state(state);
-  if (state == MoveExport::CANCELLED) clear_added_ids(*move);
+  if (state == MoveExport::CANCELLED) {
+    clear_added_ids(*move);
+    for (const std::string& name : move->volume_names()) cancel_transit(catalog_, name);
+  }
   exports_.splice(exports_.end(), exports_, move);
   displace_tombstones();
 }
@@ -595,7 +601,8 @@ Status ExportTable::check_protection(const MoveExport& move, const MoveCommand& 
   const absl::flat_hash_set<std::string> names(move.volume_names().begin(),
                                                move.volume_names().end());
   const ProtectionIndex& index = catalog_.get_protection_index();
-  std::vector<VolumeId> protected_ids;
+  std::vector<VolumeId> protected_ids(index.get_deleted_ids().begin(),
+                                      index.get_deleted_ids().end());
   for (const auto& [key, end] : index.get_lock_ends()) protected_ids.push_back(key.second);
   for (const auto* sets :
        {&index.get_groups(), &index.get_schedules(), &index.get_replications()}) {
@@ -604,10 +611,11 @@ Status ExportTable::check_protection(const MoveExport& move, const MoveCommand& 
   for (const VolumeId volume_id : protected_ids) {
     const std::string& name = catalog_.find_by_id(volume_id)->name();
     if (!names.contains(split_snapshot_name(name).first)) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "'{}' has a lock, a group or a schedule, or is replicated, which this move "
-                      "would lose; upgrade the managers and both controllers of pool {}",
-                      name, move.destination().pool_name());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "'{}' has a lock, a group or a schedule, or is replicated or deleted, which this move "
+        "would lose; upgrade the managers and both controllers of pool {}",
+        name, move.destination().pool_name());
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/moves/deletion_transit.h"
 #include "pool/moves/item_registrations.h"
 #include "protocol/move_rules.h"
 #include "protocol/protection_rules.h"
@@ -46,7 +47,9 @@ bool has_valid_catalog_entry(const VolumeCatalog& catalog, const MoveItem& item)
   const auto is_valid = [](const auto& schedule) {
     return validate_schedule(schedule).has_value();
   };
-  return (catalog.has_pool_time() || !entry.has_protection()) && !protection.has_deletion() &&
+  return (catalog.has_pool_time() || !entry.has_protection()) &&
+         (!protection.has_deletion() ||
+          (item.kind() == MoveItem::VOLUME && protection.deletion().has_transit())) &&
          !protection.has_staging() && absl::c_all_of(protection.schedules(), is_valid);
 }
 
@@ -381,6 +384,7 @@ void ImportTable::publish_image(const MoveImage& image) {
     end.set_running_milliseconds(end.running_milliseconds() +
                                  catalog_.get_pool_time().running_milliseconds());
   }
+  if (attributes.protection().has_deletion()) convert_arrived_deletion(catalog_, attributes);
   catalog_.publish_hidden_volume(image.volume_id(), std::move(attributes));
 }
 
@@ -512,6 +516,10 @@ ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_acti
       continue;
     }
     publish_image(image);
+    if (catalog_.find_by_id(image.volume_id())->protection().has_deletion()) {
+      access_.remove_volume(image.volume_id());  // The copier's writes have made it a writer.
+      continue;
+    }
     access_.import_volume(image.volume_id(), get_current_access(access_.get_hosts(), image.item()));
   }
   for (const std::string& name : entry.mapped().volume_names()) {

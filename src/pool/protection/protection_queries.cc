@@ -86,7 +86,7 @@ bool fill_protection_page(const VolumeCatalog& catalog, const proto::Query& quer
   const auto name = group_name ? group_name : match_selector(query, kScheduleSelector);
   if (!name) return false;
   const auto is_member = [&](const Volume& volume) {
-    return !catalog.is_name_reserved(volume.name()) &&
+    return !catalog.is_name_reserved(volume.name()) && !volume.protection().has_deletion() &&
            (group_name ? !volume.protection().group_name().empty()
                        : !volume.protection().schedules().empty());
   };

@@ -71,10 +71,17 @@ void ProtectionTable::end_locks(const proto::LockExpiry& expiry) {
 Status ProtectionTable::undelete_volume(const proto::ProtectionCommand::UndeleteVolume& command) {
   const Volume* deleted = catalog_.find_deleted_volume(command.uuid());
   if (deleted == nullptr) return make_missing_deletion_error(command.name());
+  if (!deleted->name().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the deleted volume is moving to another pool; wait for that, or run "
+                      "'pairstore move cancel {}'",
+                      deleted->name());
+  }
   const proto::VolumeDeletion deletion = deleted->protection().deletion();
   const VolumeId volume_id = deleted->id();
   // The lost records may have undeleted and written it.
-  const bool follows_data_loss = deletion.data_generation() != catalog_.get_data_generation();
+  const bool follows_data_loss =
+      deletion.follows_data_loss() || deletion.data_generation() != catalog_.get_data_generation();
   if (Status status = catalog_.undelete_volume(volume_id, command, follows_data_loss); !status) {
     return status;
   }

@@ -92,9 +92,10 @@ Status VolumeSets::check_move(
   const absl::flat_hash_set<std::string> moving_names(volume_names.begin(), volume_names.end());
   absl::flat_hash_set<const VolumeIdSet*> checked_sets;
   const auto check_set = [&](std::string_view kind, const std::string& name,
-                             const VolumeIdSet& members) -> Status {
-    if (!checked_sets.insert(&members).second) return {};
-    for (const VolumeId member_id : members) {
+                             const ProtectionIndex::MembersByName& sets) -> Status {
+    const auto members = sets.find(name);  // The set of a deleted volume may have no other.
+    if (members == sets.end() || !checked_sets.insert(&members->second).second) return {};
+    for (const VolumeId member_id : members->second) {
       const std::string& member_name = catalog_.find_by_id(member_id)->name();
       if (moving_names.contains(member_name)) continue;
       return make_error(ErrorCode::kFailedPrecondition,
@@ -109,15 +110,15 @@ Status VolumeSets::check_move(
     const Volume* volume = catalog_.find_by_name(volume_name);
     if (volume == nullptr) continue;
     if (const std::string& name = volume->protection().group_name(); status && !name.empty()) {
-      status = check_set("group", name, index_.get_groups().at(name));
+      status = check_set("group", name, index_.get_groups());
     }
     if (status && volume->protection().has_replication()) {
       const std::string& name = volume->protection().replication().name();
-      status = check_set("replication", name, index_.get_replications().at(name));
+      status = check_set("replication", name, index_.get_replications());
     }
     for (const SnapshotSchedule& schedule : volume->protection().schedules()) {
       if (!status) break;
-      status = check_set("schedule", schedule.name(), index_.get_schedules().at(schedule.name()));
+      status = check_set("schedule", schedule.name(), index_.get_schedules());
     }
   }
   return status;

@@ -3,10 +3,34 @@
 
 #include "base/test_hooks.h"
 #include "base/uuid.h"
+#include "config/units.h"
 #include "pool/replicas/replication_table.h"
 
 namespace pairstore {
 namespace {
+
+// Omits the unfinished update of replaced_name. The points of a replica share its volumes' quota.
+uint64_t count_quota_bytes(const VolumeCatalog& catalog, const std::string& remote_name,
+                           const std::string& replaced_name) {
+  uint64_t size_bytes = 0;
+  for (const auto& [name, volume] : catalog.get_volumes()) {
+    if (volume.protection().sender_name() == remote_name &&
+        !volume.protection().has_recovery_point()) {
+      size_bytes += volume.size_bytes();
+    }
+  }
+  for (const auto& [name, staging_ids] : catalog.get_protection_index().get_updates()) {
+    for (const VolumeId staging_id : staging_ids) {
+      const proto::ReplicaStaging& staging = catalog.find_by_id(staging_id)->protection().staging();
+      if (name == replaced_name || staging.membership().remote_name() != remote_name) continue;
+      const Volume* replica = catalog.find_by_name(staging.volume().name());
+      const uint64_t size = staging.volume().size_bytes();
+      const bool shares_blocks = staging.volume().has_base() && replica != nullptr;
+      size_bytes += size - (shares_blocks ? std::min(replica->size_bytes(), size) : 0);
+    }
+  }
+  return size_bytes;
+}
 
 Status check_progress(const proto::ReplicationState& state,
                       const proto::ReplicationCommand::UpdateProgress& progress) {
@@ -53,6 +77,32 @@ ReplicationTable::Operations ReplicationTable::apply_update_command(const Comman
   if (command.has_commit_update()) return commit_update(state, command.commit_update());
   const Status status = save_progress(state, command.save_progress());
   return status ? Operations() : forward_error(status);
+}
+
+Status ReplicationTable::check_quota(const State& state, const std::string& remote_name,
+                                     const Command::BeginUpdate& command) const {
+  const uint64_t quota_bytes =
+      access_.get_hosts().find_by_name(make_remote_host_name(remote_name))->quota_bytes();
+  if (quota_bytes == 0) return {};
+  // After any other update than one from the newest point, that point remains as a snapshot.
+  const State::Point* base = command.base_point_id() == get_newest_point(state).id()
+                                 ? find_point(state, command.base_point_id())
+                                 : nullptr;
+  uint64_t added_bytes = 0;
+  for (const proto::ReplicatedVolume& volume : command.volumes()) {
+    const State::Image* image = volume.has_base() ? find_image(base, volume) : nullptr;
+    added_bytes += volume.size_bytes() - (image == nullptr ? 0 : image->volume().size_bytes());
+  }
+  if (added_bytes == 0) return {};
+  const uint64_t used_bytes = count_quota_bytes(catalog_, remote_name, state.membership().name());
+  if (used_bytes + added_bytes <= quota_bytes) return {};
+  record_probe("replication.quota_exceeded");
+  return make_error(
+      ErrorCode::kLimitExceeded,
+      "the update needs {}, and this cluster uses {} of its quota of {} in that pool; "
+      "there, delete what it has sent earlier, or raise --quota of 'pairstore remote "
+      "export {}'",
+      format_size(added_bytes), format_size(used_bytes), format_size(quota_bytes), remote_name);
 }
 
 Status ReplicationTable::check_update(const State& state,
@@ -124,7 +174,9 @@ Status ReplicationTable::check_updated_volume(const State& state,
 ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
                                                             proto::ReplicationMembership membership,
                                                             const Command::BeginUpdate& command) {
-  if (Status status = check_update(state, command); !status) return forward_error(status);
+  Status status = check_update(state, command);
+  if (status) status = check_quota(state, membership.remote_name(), command);
+  if (!status) return forward_error(status);
   record_probe("replication.update_begun");
   OperationList operations;
   discard_update(state, operations);
@@ -238,6 +290,7 @@ void ReplicationTable::publish_image(const State::Image& image, OperationList& o
   const Volume& volume = *catalog_.find_by_name(source.name());
   catalog_.update_protection(volume.id(), [&staging](proto::VolumeProtection& protection) {
     *protection.mutable_replication() = staging.membership();
+    protection.set_sender_name(staging.membership().remote_name());
   });
 
   Volume snapshot;
@@ -246,6 +299,7 @@ void ReplicationTable::publish_image(const State::Image& image, OperationList& o
   snapshot.set_snapshot_group_size(1);  // The replication keeps its volumes in one pool.
   snapshot.mutable_protection()->set_origin_uuid(get_origin_uuid(volume));
   *snapshot.mutable_protection()->mutable_recovery_point() = staging.point();
+  snapshot.mutable_protection()->set_sender_name(staging.membership().remote_name());
   access_.remove_volume(image.id());  // Ends the claims of the sender's sessions.
   catalog_.publish_hidden_volume(image.id(), std::move(snapshot));
   restore_image(image, operations);

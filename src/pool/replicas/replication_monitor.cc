@@ -120,6 +120,20 @@ Result<proto::ReplicationQueryResult> ReplicationMonitor::describe_for_sender(
       result.set_snapshot_holder_name(name);
     }
   }
+  // A sender asks every pool after it has begun its update, so of two that create one name, at
+  // least one finds the other.
+  const absl::flat_hash_set<std::string> names(query.volume_names().begin(),
+                                               query.volume_names().end());
+  for (const auto& [replication_name, staging_ids] : catalog.get_protection_index().get_updates()) {
+    if (state || names.empty()) break;
+    for (const VolumeId staging_id : staging_ids) {
+      const std::string& name =
+          catalog.find_by_id(staging_id)->protection().staging().volume().name();
+      if (!names.contains(name)) continue;
+      result.set_conflict(fmt::format("has replication '{}', which is copying a volume named '{}'",
+                                      replication_name, name));
+    }
+  }
   if (state) *result.add_replications() = std::move(*state);
   return result;
 }

@@ -131,6 +131,7 @@ ReplicationTable::Operations ReplicationTable::apply_command(const Command& comm
   OperationList operations;
   switch (command.operation_case()) {
     case Command::kDissolve:
+      clear_sender_names(*state);
       discard_update(*state, operations);
       for (const std::string& volume_name : state->volume_names()) {
         remove_member(*state, volume_name, operations);
@@ -245,6 +246,7 @@ ReplicationTable::Operations ReplicationTable::promote_volumes(const State& stat
         membership.name());
   }
   record_probe("replication.promoted");
+  clear_sender_names(state);
   const int64_t now = catalog_.get_pool_time().unix_milliseconds();
   // DEMOTED volumes have all their writes.
   membership.set_promoted_unix_milliseconds(
@@ -323,6 +325,15 @@ void ReplicationTable::set_membership(const Names& volume_names, const Membershi
                                [&membership](proto::VolumeProtection& protection) {
                                  *protection.mutable_replication() = membership;
                                });
+  }
+}
+
+void ReplicationTable::clear_sender_names(const State& state) {
+  for (const std::string& name : state.volume_names()) {
+    for (const Volume& volume : catalog_.select_volumes(name + kSnapshotSeparator)) {
+      if (volume.protection().sender_name().empty()) continue;
+      catalog_.update_protection(volume.id(), &proto::VolumeProtection::clear_sender_name);
+    }
   }
 }
 

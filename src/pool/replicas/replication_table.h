@@ -46,6 +46,9 @@ class ReplicationTable {
   Operations apply_update_command(const Command& command, const State& state,
                                   CredentialId credential_id);
   [[nodiscard]] Status check_update(const State& state, const Command::BeginUpdate& command) const;
+  // Requires that check_update() has succeeded.
+  [[nodiscard]] Status check_quota(const State& state, const std::string& remote_name,
+                                   const Command::BeginUpdate& command) const;
   [[nodiscard]] Status check_updated_volume(const State& state,
                                             const proto::ReplicatedVolume& volume) const;
   Operations begin_update(const State& state, proto::ReplicationMembership membership,
@@ -58,6 +61,8 @@ class ReplicationTable {
   void publish_image(const State::Image& image, OperationList& operations);
 
   void set_membership(const Names& volume_names, const proto::ReplicationMembership& membership);
+  // The volumes and their points stop counting toward the quota of the remote that has sent them.
+  void clear_sender_names(const State& state);
   void remove_member(const State& state, const std::string& volume_name, OperationList& operations);
   void discard_update(const State& state, OperationList& operations);
   // Deletes the snapshot, or makes it an ordinary one if it is retained.

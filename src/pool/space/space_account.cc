@@ -642,7 +642,7 @@ std::optional<uint64_t> SpaceAccount::find_promise_of_restore(
   for (const std::string& name : command.volume_names()) {
     const Volume* volume = state_.get_catalog().find_by_name(name);
     const Volume* snapshot =
-        state_.get_catalog().find_by_name(make_snapshot_name(name, command.name()));
+        state_.get_catalog().find_by_name(get_restoration_source(command, name));
     if (!is_reserved(volume) || snapshot == nullptr) continue;
     if (const auto increase = find_size_increase(volume->size_bytes(), snapshot->size_bytes())) {
       added_bytes = added_bytes.value_or(0) + *increase;

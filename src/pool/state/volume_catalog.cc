@@ -5,6 +5,7 @@
 
 #include "pool/protection/pool_time.h"
 #include "protocol/principal.h"
+#include "protocol/protection_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -141,24 +142,28 @@ std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
     const std::string& selector) const {
   proto::Query query;
   query.set_volume_name(selector);
-  return select_volumes(query, SIZE_MAX);
+  return select_volumes(query, SIZE_MAX, /*includes_transits=*/true);
 }
 
 std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
-    const proto::Query& query, size_t max_count) const {
+    const proto::Query& query, size_t max_count, bool includes_transits) const {
+  const auto is_omitted = [includes_transits](const Volume& volume) {
+    return !includes_transits && volume.protection().has_deletion();
+  };
   const std::string& selector = query.volume_name();
   const bool is_prefix = selector.empty() || selector.back() == kSnapshotSeparator;
   std::vector<std::reference_wrapper<const Volume>> selection;
   const Volume* volume = find_by_name(is_prefix ? split_snapshot_name(selector).first : selector);
   if (volume == nullptr && !is_prefix && selector == query.required_snapshot_name())
     volume = find_withheld_snapshot(selector);
-  if (volume != nullptr && volume->name() >= query.first_name()) selection.emplace_back(*volume);
+  if (volume != nullptr && volume->name() >= query.first_name() && !is_omitted(*volume))
+    selection.emplace_back(*volume);
   if (!is_prefix) return selection;
   auto entry = volumes_.lower_bound(std::max(selector, query.first_name()));
   while (selection.size() < max_count && entry != volumes_.end() &&
          entry->first.starts_with(selector)) {
     const std::string& name = entry->first;
-    const bool is_listed = !is_withheld(name);
+    const bool is_listed = !is_withheld(name) && !is_omitted(entry->second);
     if (is_listed) selection.emplace_back(entry->second);
     if (!is_snapshot_name(name) || (is_listed && !query.omits_snapshots())) {
       ++entry;
@@ -300,6 +305,7 @@ VolumeCatalog::Operations VolumeCatalog::clone_volume(const proto::Command::Clon
   if (!status) return forward_error(status);
   const Volume& clone = add_volume(command.name(), **source);
   assign_origin(clone, *source);
+  if (pool_time_) set_clone_source(clone.id(), describe_clone_source(**source));
   return std::vector{VolumeOperation{.target_id = clone.id(), .source_id = (*source)->id()}};
 }
 
@@ -348,7 +354,7 @@ VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
   std::vector<std::pair<VolumeId, VolumeId>> restorations;
   std::vector<const Volume*> foreign_snapshots;
   for (const Volume* target : *targets) {
-    const auto snapshot = find_volume(make_snapshot_name(target->name(), command.name()));
+    const auto snapshot = find_volume(get_restoration_source(command, target->name()));
     if (!snapshot) return forward_error(snapshot);
     restorations.emplace_back(target->id(), (*snapshot)->id());
     // Releases below feature level 5 have journaled restores that check_origins() refuses.
@@ -356,12 +362,51 @@ VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
   }
   if (const Status status = check_lineage_sizes(foreign_snapshots); !status)
     return forward_error(status);
+  if (!command.source_volume_name().empty()) {
+    const auto source = check_refresh(command, *targets->front());
+    if (!source) return forward_error(source);
+    set_clone_source(targets->front()->id(), *source);
+  }
   std::vector<VolumeOperation> operations;
   operations.reserve(restorations.size());
   for (const auto& [volume_id, snapshot_id] : restorations) {
     operations.push_back(replace_contents(volume_id, snapshot_id));
   }
   return operations;
+}
+
+Result<proto::CloneSource> VolumeCatalog::check_refresh(const proto::Command::SnapshotSet& command,
+                                                        const Volume& clone) const {
+  const std::string name = make_snapshot_name(command.source_volume_name(), command.name());
+  const Volume& contents = *find_by_name(get_restoration_source(command, clone.name()));
+  const proto::CloneSource source = command.intermediate_name().empty()
+                                        ? describe_clone_source(contents)
+                                        : contents.protection().clone_source();
+  if (command.volume_names_size() != 1 || &contents == &clone || source.name() != name) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not another clone of '{}'",
+                      contents.name(), name);
+  }
+  if (!is_refresh_source(clone.protection().clone_source(), name, source.origin_uuid())) {
+    return make_refresh_error(clone.name(), clone.protection().clone_source(), name);
+  }
+  return source;
+}
+
+proto::CloneSource VolumeCatalog::describe_clone_source(const Volume& source) const {
+  proto::CloneSource description;
+  description.set_name(source.name());
+  description.set_uuid(source.uuid());
+  description.set_origin_uuid(get_origin_uuid(source));
+  description.set_unix_seconds(is_snapshot_name(source.name())
+                                   ? source.snapshot_unix_time()
+                                   : get_pool_time().unix_milliseconds() / std::milli::den);
+  return description;
+}
+
+void VolumeCatalog::set_clone_source(VolumeId volume_id, const proto::CloneSource& source) {
+  update_protection(volume_id, [&source](proto::VolumeProtection& protection) {
+    *protection.mutable_clone_source() = source;
+  });
 }
 
 VolumeOperation VolumeCatalog::replace_contents(VolumeId volume_id, VolumeId snapshot_id) {
@@ -381,6 +426,10 @@ bool VolumeCatalog::has_volume_with_uuid(const std::string& uuid) const {
 }
 
 Status VolumeCatalog::check_origins(const proto::Command::SnapshotSet& command) const {
+  if (!command.source_volume_name().empty()) return {};  // check_refresh() decides.
+  if (!command.intermediate_name().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "intermediate_name needs source_volume_name");
+  }
   for (const std::string& name : command.volume_names()) {
     const Volume* volume = find_by_name(name);
     const Volume* snapshot = find_by_name(make_snapshot_name(name, command.name()));
@@ -459,7 +508,8 @@ Status VolumeCatalog::check_new_hidden_volume(VolumeId source_id) const {
 }
 
 Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
-  const size_t hidden_count = hidden_volumes_.size() - protection_index_.get_deleted_ids().size();
+  const size_t hidden_count =
+      hidden_volumes_.size() - protection_index_.get_hidden_deletion_count();
   return check_count_limit(hidden_count + new_volume_count, kMaxVolumeCount, last_volume_id_);
 }
 

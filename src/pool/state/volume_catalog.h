@@ -108,9 +108,9 @@ class VolumeCatalog {
   // See Query.volume_name.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_volumes(
       const std::string& selector) const;
-  // Returns the first max_count entries of the query's result, by name.
+  // Returns the first max_count entries of the query's result, by name. See deletion_transit.h.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_volumes(
-      const proto::Query& query, size_t max_count) const;
+      const proto::Query& query, size_t max_count, bool includes_transits = false) const;
   // Of the volume with that name and its snapshots, as select_volumes() would return them.
   [[nodiscard]] IdSetDigest get_digest(const std::string& volume_name) const;
   [[nodiscard]] uint64_t count_provisioned_sectors() const;
@@ -217,6 +217,11 @@ class VolumeCatalog {
   void leave_lineage(VolumeId lineage_id);
   // For a new volume. source is null unless it is a clone.
   void assign_origin(const Volume& volume, const Volume* source);
+  // Returns the clone's next source. Requires that the volumes of command exist.
+  [[nodiscard]] Result<proto::CloneSource> check_refresh(const proto::Command::SnapshotSet& command,
+                                                         const Volume& clone) const;
+  [[nodiscard]] proto::CloneSource describe_clone_source(const Volume& source) const;
+  void set_clone_source(VolumeId volume_id, const proto::CloneSource& source);
   [[nodiscard]] Uuid derive_uuid(VolumeId volume_id) const;
   void replace_content_id(Volume& volume);
 

@@ -25,6 +25,8 @@ void ProtectionIndex::add_volume(const proto::PoolMetadata::Volume& volume) {
     deleted_ids_.insert(volume.id());
     deleted_uuids_.emplace(volume.uuid(), volume.id());
     deletion_bytes_ += protection.deletion().ByteSizeLong();
+    if (!volume.name().empty()) ++transit_count_;
+    return;
   }
   if (protection.has_staging()) {
     updates_[protection.staging().membership().name()].insert(volume.id());
@@ -52,6 +54,7 @@ void ProtectionIndex::remove_volume(const proto::PoolMetadata::Volume& volume) {
     deleted_ids_.erase(volume.id());
     deleted_uuids_.erase({volume.uuid(), volume.id()});
     deletion_bytes_ -= protection.deletion().ByteSizeLong();
+    if (!volume.name().empty()) --transit_count_;
   }
   remove_member(updates_, protection.staging().membership().name(), volume.id());
   remove_member(replications_, protection.replication().name(), volume.id());

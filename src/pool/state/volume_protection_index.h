@@ -26,6 +26,10 @@ class ProtectionIndex {
   [[nodiscard]] const Deadlines& get_deletion_expiries() const { return deletion_expiries_; }
   // A deletion issues a new ID, so these are in the order of their deletions.
   [[nodiscard]] const VolumeIdSet& get_deleted_ids() const { return deleted_ids_; }
+  // Those of them that have no name. See deletion_transit.h.
+  [[nodiscard]] size_t get_hidden_deletion_count() const {
+    return deleted_ids_.size() - transit_count_;
+  }
   // Returns 0 if no deleted volume has the UUID.
   [[nodiscard]] VolumeId find_deleted_id(const std::string& uuid) const;
   // The encoded size of the deleted volumes' names and mappings.
@@ -44,6 +48,7 @@ class ProtectionIndex {
   VolumeIdSet deleted_ids_;
   absl::btree_set<std::pair<std::string, VolumeId>> deleted_uuids_;
   uint64_t deletion_bytes_ = 0;
+  size_t transit_count_ = 0;
   MembersByName groups_;
   MembersByName schedules_;
   MembersByName replications_;

@@ -245,6 +245,7 @@ proto::ShelfState DiskSet::get_state() const {
   *state.mutable_reservation() = reservation_;
   if (record_) state.set_mailbox_record(*record_);
   state.set_heartbeat_count(heartbeat_count_);
+  if (process_ != nullptr) *state.mutable_process() = process_->get_status();
   state.set_unix_seconds(runtime_.get_unix_time() / std::chrono::seconds(1));
   for (const auto& disk : disks_) {
     proto::DiskInfo& info = *state.add_disks();

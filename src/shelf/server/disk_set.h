@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "protocol/process_control.h"
 #include "protocol/shelf_protocol.h"
 #include "shelf/server/device_inventory.h"
 #include "shelf/server/log_disk_tracker.h"
@@ -24,6 +25,9 @@ class DiskSet {
   // Fails if another process holds a disk file, or if no disk file can be opened.
   // With is_read_only, no file is created or changed, and labels are written to memory.
   Status open_disks(const PoolLocator& pool, size_t shelf_index, bool is_read_only);
+  void set_process(ProcessControl& process) { process_ = &process; }
+  // Null unless set_process() was called.
+  [[nodiscard]] ProcessControl* get_process() const { return process_; }
   // They execute the I/O of each later session on the data disks, and must outlive this object.
   void set_data_threads(std::vector<DataThreadFiles*> threads) {
     data_threads_ = std::move(threads);
@@ -125,6 +129,7 @@ class DiskSet {
   Task<Status> install_spare(uint32_t disk_index, uint64_t min_size_bytes);
 
   Runtime& runtime_;
+  ProcessControl* process_ = nullptr;
   std::shared_ptr<CompletionHistory> history_;
   PoolLocator pool_;
   size_t shelf_index_ = 0;

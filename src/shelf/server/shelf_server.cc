@@ -78,6 +78,8 @@ class PoolShelfServer final : public ShelfServer,
     return {};
   }
 
+  void set_process(ProcessControl& process) override { disks_.set_process(process); }
+
   void set_data_write_limit(uint64_t bytes_per_second) override {
     throttle_.set_limit(bytes_per_second);
     data_threads_.get_limits().allows_writes = bytes_per_second == 0;
@@ -153,6 +155,9 @@ class PoolShelfServer final : public ShelfServer,
         send_status(request, status ? disks_.record_heartbeat() : status);
         return;
       }
+      case ShelfOpcode::kRestart:
+        send_status(request, begin_restart());
+        return;
       case ShelfOpcode::kListDevices:
         send_reply(request, view_as_bytes(disks_.list_devices().SerializeAsString()));
         return;
@@ -190,6 +195,14 @@ class PoolShelfServer final : public ShelfServer,
     }
     send_status(request, make_error(ErrorCode::kInvalidArgument, "opcode {} is unknown",
                                     std::to_underlying(request.opcode)));
+  }
+
+  Status begin_restart() {
+    if (disks_.get_process() == nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition, "this server is not a shelf's process");
+    }
+    disks_.get_process()->begin_restart();
+    return {};
   }
 
   void start_search(ReceivedShelfRequest request, ByteSpan payload) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "protocol/process_control.h"
 #include "runtime/runtime.h"
 #include "shelf/server/completion_history.h"
 
@@ -36,6 +37,8 @@ class ShelfServer {
  public:
   virtual ~ShelfServer() = default;
 
+  // Call before the event loop runs. process must outlive the server.
+  virtual void set_process(ProcessControl& process) = 0;
   // Limits the total rate of writes to this server's data disks. 0 removes the limit.
   virtual void set_data_write_limit(uint64_t bytes_per_second) = 0;
   [[nodiscard]] virtual ShelfStatistics get_statistics() const = 0;

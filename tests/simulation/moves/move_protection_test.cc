@@ -147,6 +147,49 @@ TEST_F(ProtectedMoveTest, MoverThatWouldDropALockIsRefused) {
   EXPECT_THAT(status.error().message, testing::HasSubstr("'other@first' has a lock"));
 }
 
+TEST_F(ProtectedMoveTest, DeletedVolumeMovesWithItsGroupAndKeepsItsExpiry) {
+  write_data();
+  ASSERT_TRUE(take_snapshot(0, "data", "first"));
+  write_data();
+  const std::string uuid = list_volumes(0, "data").volumes(0).identity().uuid();
+  const std::string transit_name = make_transit_name(uuid);
+  ASSERT_TRUE(execute_command(0, make_deletion("data")));
+  world.run_for(5s);
+
+  const Move cancelled = begin_move(0, 1, {transit_name, "data", "log"});
+  EXPECT_EQ(list_volumes(0).volumes_size(), 2);
+  EXPECT_EQ(list_volumes(0, "/deleted/data").volumes_size(), 1);
+  EXPECT_THAT(execute_command(0, make_undeletion(uuid, "data")).error().message,
+              testing::HasSubstr("is moving"));
+  ASSERT_TRUE(world.run_task(cancel_move(operator_process, cancelled, "test")));
+  ASSERT_TRUE(execute_command(0, make_undeletion(uuid, "data")));
+  const Duration expiry = get_true_time() + kModelRetention;
+  ASSERT_TRUE(execute_command(0, make_deletion("data")));
+
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {transit_name, "data", "log"})));
+  expect_empty_pool(0);
+  EXPECT_EQ(list_volumes(1).volumes_size(), 2);
+  world.run_for(expiry - get_true_time() - 1s);
+  ASSERT_TRUE(execute_command(1, make_undeletion(uuid, "data")));
+  EXPECT_TRUE(read_contents(1, "data") == contents_);
+  EXPECT_EQ(list_volumes(1, "/groups/db").volumes_size(), 2);
+}
+
+TEST_F(ProtectedMoveTest, DeletedVolumeExpiresDuringOrAfterItsMove) {
+  for (const Duration age : {1s, 14s}) {
+    const VolumeId volume_id = add_volume("other");
+    write_randomly(*pairs[0].administrator, volume_id, 100);
+    const std::string uuid = list_volumes(0, "other").volumes(0).identity().uuid();
+    ASSERT_TRUE(execute_command(0, make_deletion("other")));
+    world.run_for(age);
+    ASSERT_TRUE(complete_move(begin_move(0, 1, {make_transit_name(uuid)}, 256 * kKiB)));
+    EXPECT_EQ(list_volumes(0, "/deleted/").volumes_size(), 0);
+    EXPECT_EQ(list_volumes(1, "/deleted/").volumes_size(), age == 1s ? 1 : 0);
+    world.run_for(kModelRetention + 1s);
+    expect_empty_pool(1);
+  }
+}
+
 class ProtectionFaultTest : public testing::TestWithParam<uint64_t>, public ProtectedVolumes {
  protected:
   ProtectionFaultTest() : ProtectedVolumes(GetParam()) {}
@@ -257,6 +300,24 @@ TEST_P(ProtectionFaultTest, NothingProtectedIsLostAndEveryLockEnds) {
   }
   world.run_for(kModelRetention + 1s);
   for (const size_t index : {0, 1}) expect_empty_pool(index);
+}
+
+TEST_P(ProtectionFaultTest, DeletedVolumeIsInOnePoolAfterEachMove) {
+  for (SimulatedPair& pair : pairs) pair.config.settings.protection.deleted_volume_retention = 1h;
+  Task<> faults = inject_faults();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_NO_FATAL_FAILURE(write_data());
+    const std::string uuid = list_volumes(pair_index_, "data").volumes(0).identity().uuid();
+    ASSERT_TRUE(execute_command(pair_index_, make_deletion("data")));
+    move_ = begin_move(pair_index_, 1 - pair_index_, {make_transit_name(uuid), "log"}, 16 * kKiB);
+    mover_ = run_until_moved();
+    ASSERT_NO_FATAL_FAILURE(finish_started_move());
+    EXPECT_EQ(list_volumes(1 - pair_index_, "/deleted/").volumes_size(), 0);
+    ASSERT_TRUE(execute_command(pair_index_, make_undeletion(uuid, "data")));
+    ASSERT_TRUE(read_contents(pair_index_, "data") == contents_);
+  }
+  has_faults_ = false;
+  world.run_task(std::move(faults));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ProtectionFaultTest, testing::Range<uint64_t>(1, 25));

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "manager/moves/volume_move.h"
+#include "protocol/host_rules.h"
 #include "protocol/principal.h"
 #include "replication/update_transfer.h"
 #include "simulation/protection/protection_commands.h"
@@ -205,6 +206,43 @@ TEST_F(ReplicationTest, SourceWithoutTheBaseLeavesTheReplicasLastPoint) {
   expect_equal_replica(west);
   expect_equal_replica(west);
   EXPECT_TRUE(west.read_snapshots(point) == contents);
+}
+
+TEST_F(ReplicationTest, QuotaCountsVolumesAndAbandonedPointsButNoUpdates) {
+  constexpr uint64_t kGroupBytes = kReplicatedNames.size() * kReplicatedSectorCount * kSectorSize;
+  const auto set_quota = [this](uint64_t quota_bytes) {
+    proto::Command command;
+    proto::HostRecord& host = *command.mutable_access()->mutable_put_host() =
+        world.run_task(west.get_client().query_volumes(kHostRecordSelector)).value().hosts(0);
+    host.set_version(host.version() + 1);
+    host.set_quota_bytes(quota_bytes);
+    ASSERT_TRUE(west.execute_command(command));
+  };
+  const auto recreate_replication = [this] {
+    proto::ReplicationCommand command;
+    command.mutable_dissolve();
+    ASSERT_TRUE(east.change_replication(command));
+    world.run_for(1s);
+    ASSERT_TRUE(create_replication());
+  };
+  set_quota(kGroupBytes - kSectorSize);
+  ASSERT_TRUE(create_replication());
+  ASSERT_TRUE(wait_for_obstacle(east, "quota"));
+  EXPECT_FALSE(west.describe_points().has_update());
+
+  set_quota(kGroupBytes);
+  for (int count = 0; count < 3; ++count) {
+    write_randomly(east, 100);
+    expect_equal_replica(west);
+  }
+
+  // Each full copy leaves the previous point as a snapshot.
+  recreate_replication();
+  ASSERT_TRUE(wait_for_obstacle(east, "quota"));
+  set_quota(2 * kGroupBytes);
+  expect_equal_replica(west);
+  recreate_replication();
+  ASSERT_TRUE(wait_for_obstacle(east, "quota"));
 }
 
 TEST_F(ReplicationTest, CredentialReachesOnlyItsOwnStagingVolumes) {
@@ -456,6 +494,33 @@ class MovedReplicationTest : public ReplicationTest {
         operator_process, {source.get_pool(), destination.get_pool(), std::move(names)}));
   }
 };
+
+TEST_F(MovedReplicationTest, NameOfAnUnfinishedCopyInAnotherPoolIsRefused) {
+  write_randomly(east, 300);
+  ASSERT_TRUE(create_replication(/*interval_seconds=*/1, /*max_bytes_per_second=*/64 * kKiB));
+  ASSERT_TRUE(poll_until([this] { return west.describe_points().has_update(); }));
+
+  // Another remote begins the same name in the other pool, as if it had not seen the first.
+  SimulatedPair& other = west.pairs[&west.get_pair() == &west.pairs[0] ? 1 : 0];
+  const Principal principal = west.export_remote("north");
+  ClusterConfig& config = world.retain_value(other.config);
+  config.principal = principal;
+  config.secret = derive_handshake_key(config.secret, principal);
+  Process& process = world.add_process("north");
+  PoolClient& client = process.adopt_object(create_pool_client(process, {.cluster = &config}));
+  proto::ReplicationCommand command;
+  auto& update = *command.mutable_begin_update();
+  update.set_interval_seconds(1);
+  *update.mutable_point() = west.describe_points().update().point();
+  *update.add_volumes() = west.describe_points().update().images(0).volume();
+  ASSERT_TRUE(world.run_task(execute_replication_command(client, "rival", command)));
+
+  ASSERT_TRUE(wait_for_obstacle(east, "'rival', which is copying a volume named 'data'"));
+  EXPECT_THAT(west.list_names(), testing::IsEmpty());
+  command.mutable_dissolve();
+  ASSERT_TRUE(world.run_task(execute_replication_command(*other.administrator, "rival", command)));
+  expect_equal_replica(west);
+}
 
 TEST_F(MovedReplicationTest, ContinuesIncrementallyAfterMovesAtBothSites) {
   start_replication();
