@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Time the dirty bitmap of `attach --since` for small changes of a volume with a large block map."""
+"""Time the dirty bitmap of `attach --since` for small changes of a volume with a large map."""
 
 import argparse
 import subprocess

@@ -207,7 +207,7 @@ def test_host_does_not_follow_a_move_to_an_unrelated_volume(unstarted_cluster):
 def test_pair_is_not_removed_while_a_source_needs_its_record_of_a_move(cluster, contents):
     start_move_and_wait_for_commit(cluster, "pair0")
     cluster.run("snapshot", "delete", "data@old")
-    cluster.run("volume", "delete", "data")
+    cluster.run("volume", "delete", "data", "--purge")  # Otherwise the drain would move it.
     cluster.run("pair", "drain", "pair1")
     assert "has not ended" in cluster.run("pair", "remove", "pair1", expected_status=1).stderr
     limit_checkpoints(cluster, "pair0", "0")
