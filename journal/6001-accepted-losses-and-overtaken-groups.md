@@ -22,7 +22,9 @@ It then needed the owner's journal. With a hole on both disks, a stale mirror st
 |---|---|
 | Use one connection to a shelf until its writes are answered | Each change between the loop and the thread, and each turn of the forwarding source, would drain the pipeline. |
 | The shelf writes in the order of the offsets | It would have to copy and hold most forwarded writes. |
-| Recovery recognizes the hole | Chosen. The chain ends at a block boundary, and the first later header is at one too. A damaged header is followed by an unaligned one. |
+| Recovery recognizes the hole | Chosen. The first later header starts a group, as that group's parity descriptor shows. After a damaged header, the descriptor begins earlier. |
+
+The first version looked for block boundaries at both ends of the hole. It missed the commonest case, a disk log that has just started inside a block.
 
 A hole says no more about its group than an empty tail does. It still counts as a possible copy beside an absent log disk, and a later padding still proves that the group was durable.
 One history is no longer told apart: both disks lose the whole of one committed group, keep a later one that was outstanding with it, and the owner's journal is gone.

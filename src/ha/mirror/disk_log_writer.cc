@@ -30,6 +30,7 @@ constexpr Duration kMinForwardedLatency = std::chrono::milliseconds(2);
 constexpr int kQueuedLatencyFactor = 3;
 // A full link delays writes in bursts, which no mean predicts, and a hedge triples its load.
 constexpr int kPeakLatencyFactor = 2;
+constexpr Duration kMaxQueueGap = std::chrono::milliseconds(500);
 constexpr int kForwardedHopCount = 2;
 
 }  // namespace
@@ -181,8 +182,17 @@ size_t DiskLogWriter::find_slowest_shelf() const {
 }
 
 Duration DiskLogWriter::get_write_timeout() const {
+  const TimePoint now = clock_.get_wake_time();
   return std::max(write_latency_.get_timeout(),
-                  backlog_timeout_.get_timeout(clock_.get_wake_time()));
+                  now < queue_expiry_time_ ? backlog_timeout_.get_timeout(now) : Duration());
+}
+
+void DiskLogWriter::record_write_latency(Duration latency) {
+  write_latency_.add_sample(latency);
+  min_write_latency_ = std::min(min_write_latency_, latency);
+  if (!is_queueing()) return;
+  backlog_timeout_.record_latency(latency, clock_.get_wake_time());
+  queue_expiry_time_ = clock_.get_wake_time() + kMaxQueueGap;
 }
 
 bool DiskLogWriter::is_queueing() const {
@@ -307,10 +317,12 @@ void DiskLogWriter::send_writes(size_t shelf_index) {
       return peer_index ? make_forwarded_writes({shelf_index, *peer_index}, write)
                         : make_direct_writes(write);
     };
+    // Recovery expects that a write overtakes only whole groups.
+    const bool is_ordered =
+        peer_index || offset != *first_offset || write.end_offset != end_offset_;
     // The next retry_failed_writes() after the repair continues here.
-    if (!sender_.try_send_requests(
-            {offset, write.end_offset, start_offset_, peer_index.has_value()}, make_requests,
-            [this, write] { handle_damage(write); })) {
+    if (!sender_.try_send_requests({offset, write.end_offset, start_offset_, is_ordered},
+                                   make_requests, [this, write] { handle_damage(write); })) {
       record_probe("disk_log.meets_damage");
       return;
     }
@@ -334,7 +346,8 @@ LogRequestSender::Requests DiskLogWriter::make_forwarded_writes(std::array<size_
   // The shelves take turns as the source. A slow source delays both writes alike, so only the other
   // one's turn shows which of them is slow.
   std::ranges::sort(shelf_indexes);
-  if (last_transfer_id_ % 2 != 0) std::ranges::reverse(shelf_indexes);
+  if (is_second_source_next_) std::ranges::reverse(shelf_indexes);
+  if (write.end_offset == end_offset_) is_second_source_next_ = !is_second_source_next_;
   const auto [source_index, target_index] = shelf_indexes;
   const ForwardTarget target{.shelf_index = target_index,
                              .session_token = reservation_.get_session(target_index).get_token(),
@@ -403,9 +416,7 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
   if (!write.is_forwarded && std::ranges::all_of(shelf_logs_, [&](const ShelfLog& other) {
         return other.durable_offset < end_offset;
       })) {
-    write_latency_.add_sample(latency);
-    min_write_latency_ = std::min(min_write_latency_, latency);
-    if (is_queueing()) backlog_timeout_.record_latency(latency, clock_.get_wake_time());
+    record_write_latency(latency);
   }
   while (!log.writes.empty() && log.writes.front().is_complete) {
     log.durable_offset = log.writes.front().end_offset;

@@ -97,6 +97,7 @@ class DiskLogWriter {
   [[nodiscard]] size_t find_slowest_shelf() const;
   // Returns the time after which a write is unusually late.
   [[nodiscard]] Duration get_write_timeout() const;
+  void record_write_latency(Duration latency);
   // True if writes spend most of their time in queues, such as that of a full link.
   [[nodiscard]] bool is_queueing() const;
   [[nodiscard]] bool has_backlog() const;
@@ -151,10 +152,12 @@ class DiskLogWriter {
   uint64_t leading_offset_ = 0;
   LatencyEstimator write_latency_;
   AdaptiveTimeout backlog_timeout_;  // Of the writes while is_queueing().
+  TimePoint queue_expiry_time_;      // Until then, backlog_timeout_ applies.
   Duration min_write_latency_ = Duration::max();
   std::vector<LatencyEstimator> shelf_latencies_;  // By shelf.
   TimePoint next_comparison_time_;                 // Until then, has_slow_shelf() starts no hedge.
   uint64_t last_transfer_id_ = 0;
+  bool is_second_source_next_ = false;  // The parts of a group have the same source.
   ForwardingBackoff forwarding_backoff_;
   std::unique_ptr<Timer> lag_timer_;
 };

@@ -37,11 +37,9 @@ struct TailBounds {
 // What one log disk holds beyond the chain.
 struct LogTail {
   bool has_later_records = false;
+  uint64_t first_header_offset = 0;  // Of those records.
   // It may hold just the first blocks of the next record, as after a fence during that write.
   bool may_be_truncated = false;
-  // It has no trace of the next group, and its first later record starts another one. A write can
-  // overtake an earlier one that uses another connection, or whose data is forwarded.
-  bool is_overtaken = false;
   bool is_unreadable = false;
   bool has_flipped_bit = false;            // The next record was written completely.
   std::set<Lsn> group_end_lsns;            // Of groups of the last owner.
@@ -108,12 +106,12 @@ bool shows_durable_group(size_t group_count, uint64_t durable_offset, const Tail
          (!bounds.has_pipelined_groups && group_count > kMaxOutstandingGroupCount);
 }
 
-// True if the chain ends with a group, and header, the first one beyond it, starts a later group.
-// A write's record is no multiple of a block, so a damaged header leaves an unaligned successor.
-bool follows_missing_groups(const RecordHeader& header, uint64_t offset, const TailBounds& bounds) {
-  return bounds.has_pipelined_groups && bounds.head.offset % kBlockSize == 0 &&
-         offset > bounds.head.offset && offset % kBlockSize == 0 &&
-         header.type != RecordType::kPadding;
+// True if the disk has no trace of the next record's group, but a later group from its start. A
+// write can overtake an earlier one that uses another connection, or whose data is forwarded.
+bool is_overtaken(const LogTail& tail, const TailBounds& bounds) {
+  return bounds.has_pipelined_groups && !tail.has_flipped_bit && tail.parity &&
+         tail.first_header_offset > bounds.head.offset &&
+         tail.parity->begin_offset == tail.first_header_offset;
 }
 
 bool is_scan_complete(const LogTail& tail, const TailBounds& bounds) {
@@ -148,9 +146,7 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     if (!header || !is_later_record(*header, offset, bounds)) continue;
     const bool is_host_data = co_await is_host_data_header(copy, *header, offset, bounds.head);
     if (is_host_data) continue;
-    if (!std::exchange(tail.has_later_records, true)) {
-      tail.is_overtaken = follows_missing_groups(*header, offset, bounds);
-    }
+    if (!std::exchange(tail.has_later_records, true)) tail.first_header_offset = offset;
     end_offset = std::max(end_offset, offset + kMaxDamagedRangeSize);
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
     const uint64_t block_end_offset = align_down(offset, kBlockSize) + kBlockSize;
@@ -195,7 +191,7 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
     const bool is_absent = tail.is_unreadable || !disks[index].is_valid;
     if (is_absent) summary.absent_shelf_names.push_back(node.shelves[index]->get_name());
     if (is_absent || tail.has_later_records) ++summary.possible_copy_count;
-    if (tail.is_overtaken && !is_absent && !tail.has_flipped_bit) {
+    if (!is_absent && is_overtaken(tail, bounds)) {
       record_probe("recovery.overtaken_group");
       ++summary.overtaken_copy_count;
     } else if (tail.has_later_records && !tail.may_be_truncated) {

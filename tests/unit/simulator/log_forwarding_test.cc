@@ -150,14 +150,15 @@ TEST_F(QueuedLinkTest, ADelayThatAllShelvesHaveRecentlyHadStartsNoHedge) {
   write_blocks(10);
   set_delays(50us);
   write_blocks(100);
-  world.run_for(1s);
+  world.run_for(100ms);
   get_test_hooks().probe_counts.clear();
   set_delay(get_source_index(), 30ms);
   write_blocks(1);
   EXPECT_EQ(count_probe("disk_log.hedged") + count_probe("forwarding.data_supplied"), 0);
 
   set_delay(get_source_index(), 50us);
-  world.run_for(30s);
+  write_blocks(100);
+  world.run_for(1s);
   cluster.get_shelf(get_source_index()).get_process().freeze();
   EXPECT_LT(write_blocks(3), 50ms);
 }

@@ -270,19 +270,27 @@ TEST_F(PipelinedGroupTest, ALaterGroupShowsThatAllOfThemWereDurable) {
 // In a ring of this size, one large write is no backlog, so the loop sends the next small one.
 class OvertakenGroupTest : public testing::Test, public ThreadedLogPair {
  public:
-  OvertakenGroupTest() : ThreadedLogPair(LogLocation::kShelves, 32 * kMiB) {}
+  explicit OvertakenGroupTest(LogLocation location = LogLocation::kShelves)
+      : ThreadedLogPair(location, 32 * kMiB) {}
 
-  // Both log disks get the second of two groups, and never the first.
-  void start_reordered_writes() {
+  void wait_for_stale_mirror() {
     ASSERT_TRUE(cluster.poll_until([this] {
       return read_newest_record(cluster).mirror_state() == proto::MIRROR_STATE_STALE;
     }));
+  }
+
+  void start_unanswered_write(size_t size) {
+    writes_.push_back(start_write(size));
+    world.run_for(2ms);
+  }
+
+  // Both log disks get the second of two groups, and never the first.
+  void start_reordered_writes() {
+    wait_for_stale_mirror();
     ASSERT_TRUE(write_data());
     stall_log_thread(cluster, 0, LogThreadRole::kLogs, std::chrono::hours(1));
-    for (const size_t size : {kThreadedWriteSize, size_t{kBlockSize}}) {
-      writes_.push_back(start_write(size));
-      world.run_for(2ms);
-    }
+    start_unanswered_write(kThreadedWriteSize);
+    start_unanswered_write(kBlockSize);
   }
 
   void expect_takeover() {
@@ -318,6 +326,23 @@ TEST_F(OvertakenGroupTest, AStaleMirrorReadsNothingOverASlowLink) {
   }
   ASSERT_TRUE(world.run_until([] { return count_probe("takeover.reserved") > 0; }, 15s));
   stall_log_thread(cluster, 0, LogThreadRole::kLogs, 0s);
+  expect_takeover();
+}
+
+class OvertakenFirstGroupTest : public OvertakenGroupTest {
+ public:
+  OvertakenFirstGroupTest() : OvertakenGroupTest(LogLocation::kControllers) {}
+};
+
+// The mirrored records have no padding, so the disk log starts inside a block.
+TEST_F(OvertakenFirstGroupTest, AStaleMirrorNeedsNoJournalOfADeadOwner) {
+  ASSERT_TRUE(write_data(kSectorSize));
+  stall_log_thread(cluster, 0, LogThreadRole::kLogs, std::chrono::hours(1));
+  cluster.set_pair_link_cut(true);
+  start_unanswered_write(kThreadedWriteSize);
+  wait_for_stale_mirror();
+  start_unanswered_write(kBlockSize);
+  cluster.get_controller(0).power_off();
   expect_takeover();
 }
 
