@@ -108,6 +108,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5101](5101-iscsi-on-the-front-end-threads.md) iSCSI on the front-end threads
 - [5102](5102-read-connections-and-login-storms.md) Read connections, and storms of logins
 - [5103](5103-front-ends-what-remains.md) What remains of the front ends
+- [6101](6101-the-healthy-pairs-tail-was-the-speed-probe.md) The healthy pair's tail was the speed probe
 
 ## Scheduling and memory
 

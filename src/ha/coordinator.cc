@@ -50,9 +50,10 @@ Coordinator::Coordinator(const Options& options)
                      return is_serving() &&
                             ownership_->get_replicator().is_waiting_for_mirror(offset);
                    },
-               .is_uncommitted =
+               .are_writes_waiting =
                    [this](uint64_t offset) {
-                     return is_serving() && replica_.committed.offset < offset;
+                     return is_serving() && (replica_.committed.offset < offset ||
+                                             ownership_->get_server().is_pacing_writes());
                    },
                .speed = options.speed,
                .running_probe_count = options.running_probe_count}),

@@ -76,6 +76,7 @@ class PoolServer {
   [[nodiscard]] Duration get_checkpoint_running_time() const {
     return checkpointer_.get_running_time();
   }
+  [[nodiscard]] bool is_pacing_writes() const { return scheduler_.is_pacing_writes(); }
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
   [[nodiscard]] proto::PoolSpace describe_space() const { return space_reporter_.describe_space(); }

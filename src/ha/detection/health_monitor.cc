@@ -12,8 +12,6 @@ using std::chrono::seconds;
 constexpr uint64_t kLoadedBytesPerSecond = 15 * kMiB;
 // A controller with less traffic is not worth a probe of its speed.
 constexpr uint64_t kMinComparedBytesPerSecond = kMiB;
-// Pacing holds the ring at a quarter with large writes, and at three quarters with small ones.
-constexpr uint64_t kPacedRingDivisor = 5;
 // Fewer hosts may have saturated their own links.
 constexpr uint32_t kMinLossyHostCount = 3;
 constexpr Duration kPartnerStatusLifetime = seconds(3);
@@ -106,13 +104,7 @@ HealthMonitor::HealthMonitor(Dependencies dependencies)
       .is_network_impaired = [this] { return network_impairment_.is_active(); },
       .get_head_offset = [this] { return node_.journal.get_ring().get_head().offset; },
       // With local logs, a slow path to the shelves delays only the checkpoints.
-      .are_writes_waiting =
-          [this](uint64_t offset) {
-            const JournalRing& ring = node_.journal.get_ring();
-            return node_.is_uncommitted(offset) ||
-                   (node_.is_owner() &&
-                    ring.get_used_bytes() > ring.get_capacity() / kPacedRingDivisor);
-          }});
+      .are_writes_waiting = node_.are_writes_waiting});
 }
 
 proto::ControllerHealth HealthMonitor::describe_health() const {

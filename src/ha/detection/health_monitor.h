@@ -30,8 +30,7 @@ class HealthMonitor {
     std::function<bool()> is_in_sync;  // Of an owner.
     // True if only the mirror keeps the records up to the offset from being committed.
     std::function<bool(uint64_t)> is_waiting_for_mirror;
-    // True if this controller serves the pool, and has not committed the records before the offset.
-    std::function<bool(uint64_t)> is_uncommitted;
+    std::function<bool(uint64_t)> are_writes_waiting;  // See SpeedMonitor::Dependencies.
     std::shared_ptr<SharedSpeedState> speed;
     // See probe_shelf_bandwidth().
     std::shared_ptr<std::atomic<size_t>> running_probe_count;

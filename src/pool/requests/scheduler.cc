@@ -120,6 +120,15 @@ void Scheduler::set_paused(bool is_paused) {
   schedule_retry();
 }
 
+bool Scheduler::is_pacing_writes() const {
+  // Covers the gaps between the delays of a paced load.
+  constexpr Duration kPacingReportDuration = std::chrono::milliseconds(50);
+  const JournalRing& ring = dependencies_.state.get_ring();
+  // Pacing levels off at three quarters. Beyond that, writes can wait for space instead.
+  return ring.get_used_bytes() > ring.get_usable_bytes() / 4 * 3 ||
+         (pacing_end_time_ && clock_.get_time() < *pacing_end_time_ + kPacingReportDuration);
+}
+
 std::vector<VolumeId> Scheduler::list_yielding_volumes() const {
   std::vector<VolumeId> volume_ids;
   const TimePoint earliest_time = clock_.get_time() - kYieldReportDuration;
@@ -262,11 +271,13 @@ std::optional<Attempt> Scheduler::check_journal(const QueuedRequest& request, bo
   if (is_paused_) return Attempt{Attempt::kStop};
   if (const auto end_time = is_bulk ? bulk_pacer_.find_end_of_delay(false, false) : std::nullopt) {
     record_probe("write.paced_as_bulk");
+    pacing_end_time_ = end_time;
     return Attempt{Attempt::kSleep, *end_time};
   }
   const bool is_small = request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
   if (const auto end_time = pacer_.find_end_of_delay(is_overtaking, is_small)) {
     record_probe("write.paced");
+    pacing_end_time_ = end_time;
     schedule_start(*end_time);
     return Attempt{Attempt::kStop};
   }

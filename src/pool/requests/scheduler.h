@@ -48,6 +48,8 @@ class Scheduler {
   // While paused, nothing is journaled.
   void set_paused(bool is_paused);
 
+  // True if writes have recently waited for the checkpoints. A backlog alone delays none.
+  [[nodiscard]] bool is_pacing_writes() const;
   // Returns the volumes whose limits have recently yielded to a stock host.
   [[nodiscard]] std::vector<VolumeId> list_yielding_volumes() const;
 
@@ -95,6 +97,7 @@ class Scheduler {
   VolumeLoads loads_;
   JournalPacer pacer_;
   JournalPacer bulk_pacer_;  // For the bulk writes of volumes with a lighter neighbour.
+  std::optional<TimePoint> pacing_end_time_;  // Of the last delay by either pacer.
   bool is_paused_ = false;
   bool is_retry_due_ = false;
 

@@ -39,6 +39,10 @@ class SlowControllerTest : public testing::Test {
     for (size_t index = 0; index < writer_count; ++index) writers_.push_back(run_writer());
   }
 
+  void write_data(size_t size) {
+    EXPECT_TRUE(world_.run_task(write_volume(client_, volume_id_, 0, Bytes(size, std::byte{1}))));
+  }
+
   void set_send_rate(size_t controller_index, uint64_t bytes_per_second) {
     SimulatedNetwork& network = world_.get_network();
     const Machine& machine = cluster_.get_controller(controller_index).get_machine();
@@ -96,6 +100,20 @@ TEST_F(SlowControllerTest, ThePoolLeavesASlowOwnerUntilItHasProvedFast) {
   set_send_rate(0, kFastPathRate);
   EXPECT_TRUE(wait_for_owner(0, 30s));
   EXPECT_TRUE(cluster_.wait_until_healthy());
+}
+
+// A probe takes the hosts' bandwidth and CPU time.
+TEST_F(SlowControllerTest, ABacklogThatDelaysNoWriteStartsNoRound) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    cluster_.get_shelf(index).set_data_write_limit(256 * kKiB);
+  }
+  write_data(8 * kMiB);
+  for (int index = 0; index < 100; ++index) {
+    write_data(kSize);
+    world_.run_for(30ms);
+  }
+  ASSERT_GT(cluster_.get_controller(0).get_status().journal_used_bytes(), 8 * kMiB);
+  EXPECT_EQ(count_probe("speed.probed"), 0);
 }
 
 // The rounds have become rare by then, and only the falling traffic starts one in time.
