@@ -84,12 +84,14 @@ def main() -> None:
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
-    settings = {"tls.mode": "always", "journal.sync": None,
+    # As in production. A first write to a sparse disk is bound by the allocation of its pages.
+    settings = {"tls.mode": "always", "journal.sync": None, "shelf.preallocate": "true",
                 **dict(setting.split("=", 1) for setting in arguments.set)}
+    pool_gib = arguments.size_gib * (2 if "lag" in arguments.scenarios else 1) + 1
     with contextlib.ExitStack() as stack:
         east, west = (
             stack.enter_context(Cluster(arguments.directory / name, stack.enter_context(
-                reserve_ports()))).start(pool_size=f"{2 * arguments.size_gib + 1}G",
+                reserve_ports()))).start(pool_size=f"{pool_gib}G",
                                          journal_size="512M", settings=settings)
             for name in ("east", "west"))
         east.create_volume("data", f"{arguments.size_gib}G")
