@@ -37,7 +37,7 @@ struct TailBounds {
 // What one log disk holds beyond the chain.
 struct LogTail {
   bool has_later_records = false;
-  uint64_t first_header_offset = 0;  // Of those records.
+  uint64_t first_header_offset = UINT64_MAX;  // Of those records.
   // It may hold just the first blocks of the next record, as after a fence during that write.
   bool may_be_truncated = false;
   bool is_unreadable = false;
@@ -146,7 +146,8 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     if (!header || !is_later_record(*header, offset, bounds)) continue;
     const bool is_host_data = co_await is_host_data_header(copy, *header, offset, bounds.head);
     if (is_host_data) continue;
-    if (!std::exchange(tail.has_later_records, true)) tail.first_header_offset = offset;
+    tail.has_later_records = true;
+    tail.first_header_offset = std::min(tail.first_header_offset, offset);
     end_offset = std::max(end_offset, offset + kMaxDamagedRangeSize);
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
     const uint64_t block_end_offset = align_down(offset, kBlockSize) + kBlockSize;
