@@ -1218,6 +1218,32 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/FailoverResults'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/controllers/{name}/measure:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    post:
+      summary: Saturate a controller, and store its capacity for balancing
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                duration_seconds: {type: integer, minimum: 1, maximum: 10, default: 10}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [capacity_writes_per_second]
+                properties:
+                  capacity_writes_per_second: {type: number}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
@@ -1272,8 +1298,13 @@ components:
           items: {type: number}
     BalancePlan:
       type: object
-      required: [moves, unresolved, notes]
+      required: [moves, unresolved, notes, pairs, unmeasured_controllers]
       properties:
+        pairs:
+          description: Before the moves, in 8 KiB writes per second.
+          type: array
+          items: {type: object, required: [name, writes_per_second, capacity_writes_per_second]}
+        unmeasured_controllers: {type: array, items: {type: string}, description: Empty while no pair has a relevant load.}
         moves:
           description: Start each with POST /v1/moves.
           type: array

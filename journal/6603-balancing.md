@@ -16,8 +16,4 @@ The options were compared by reading the code.
 | A route returns the plan, and the command executes it | Chosen. Moves already survive their caller. `--every` keeps its history in memory. |
 
 The planner is greedy, by relief for each copied byte. A unit test gives it 40 pairs and 10,000 volumes, of which 1% have 40% of the load and sit on a quarter of the pairs.
-One plan takes every pair from over 150% to at most 90%, and a further plan after 10% of noise is empty. **That fleet is a model**: real processes have only been balanced for space.
-
-## Not done
-
-A controller's capacity is still the setting `placement.survivor_writes_per_second`. The loop's busy time does not extrapolate, because batches grow with the load.
+One plan takes every pair from over 150% to at most 90%, and a further plan after 10% of noise is empty. That fleet is a model. [6801](6801-measuring-a-controllers-capacity.md) has real processes, and the capacity.

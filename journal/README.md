@@ -247,6 +247,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5603](5603-labels-host-groups-and-apply.md) Labels, host groups, renames and `apply`
 - [6602](6602-restarting-every-node.md) Restarting every node
 - [6603](6603-balancing.md) Balancing
+- [6801](6801-measuring-a-controllers-capacity.md) Measuring a controller's capacity
 
 ## Snapshots, protection and moves
 

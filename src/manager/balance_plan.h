@@ -18,7 +18,7 @@ inline constexpr double kBalanceLoadTarget = 0.8;
 struct BalanceState {
   struct Pair {
     std::string name;
-    double survivor_load = 0;  // See estimate_survivor_load().
+    double survivor_load = 0;  // As a fraction of its slower controller's capacity.
   };
   struct Pool {
     std::string name;

@@ -186,4 +186,12 @@ Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiReq
                     kRequestIdHeader);
 }
 
+Result<Json> execute_own_request(Manager& manager, std::string method, std::string path,
+                                 Json body) {
+  ApiRequest request{.method = std::move(method), .path = std::move(path), .body = std::move(body)};
+  const Result<Route> route = match_route(request);
+  const auto response = route ? execute_request(manager, *route, request) : forward_error(route);
+  return response ? parse_response(*response) : forward_error(response);
+}
+
 }  // namespace pairstore

@@ -9,4 +9,7 @@ namespace pairstore {
 // A server error leaves the outcome unknown, and is not recorded.
 Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request);
 
+// Executes a request of this manager itself, as an administrator.
+Result<Json> execute_own_request(Manager& manager, std::string method, std::string path, Json body);
+
 }  // namespace pairstore

@@ -9,8 +9,9 @@ import time
 
 import pytest
 
+from harness.api import ApiClient
 from harness.bench_process import BenchProcess
-from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, Cluster
+from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, SHELVES, STALL_TOLERANT_SETTINGS, Cluster
 from harness.gateway import Gateway
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE, VerifyingWriter
@@ -139,6 +140,28 @@ def test_balance_relieves_a_nearly_full_pool_once(unstarted_cluster):
     assert "because pool pair0-a-pool0 is 86% full" in cluster.run("balance").stdout
     assert cluster.run_json("volume", "show", "large")["pool"] != "pair0-a-pool0"
     wait_until(lambda: plan_moves() == [], "the source has freed the space")
+
+
+def test_measurement_replaces_the_assumed_capacity_and_leaves_no_volume(unstarted_cluster):
+    cluster = unstarted_cluster.start(settings={
+        **STALL_TOLERANT_SETTINGS, "placement.survivor_writes_per_second": 7})
+    api = ApiClient(cluster)
+
+    def get_capacity():
+        return api.send_request("GET", "/v1/balance")["pairs"][0]["capacity_writes_per_second"]
+
+    path = "/v1/controllers/pair0-a/measure"
+    assert "use 1 to 10" in str(api.send_request("POST", path, {"duration_seconds": 0}, 400))
+    api.send_request("POST", "/v1/controllers/absent/measure", {}, 404)
+    assert get_capacity() == 7
+    # The limit keeps the measurement from disturbing concurrent tests.
+    cluster.run_dev("throttle", *SHELVES, "--rate", "16M")
+    capacity = api.send_request("POST", path, {})["capacity_writes_per_second"]
+    assert get_capacity() == capacity != 7
+    assert cluster.run_json("volume", "list")["volumes"] == []
+    assert "capacity-probe" not in cluster.run("volume", "list", "--deleted").stdout
+    cluster.run_dev("kill", "pair0-b")
+    assert "is not measured, because" in str(api.send_request("POST", path, {}, 409))
 
 
 def test_removal_of_a_dead_pair_explains_how_to_give_it_up(unstarted_cluster):

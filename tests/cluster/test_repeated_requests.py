@@ -27,7 +27,8 @@ FIRST_MANAGER, SECOND_MANAGER = 0, 1
 CATALOG_STEPS = ("before intent", "after intent", "before completion", "before response")
 RECORD_STEPS = ("before effect", "after effect", "before response")
 # They ignore an Idempotency-Key.
-ROUTES_WITHOUT_KEY = ("/v1/attachments", "/v1/hosts/{name}/secrets", "/v1/relay/changes",
+ROUTES_WITHOUT_KEY = ("/v1/controllers/{name}/measure",
+                      "/v1/attachments", "/v1/hosts/{name}/secrets", "/v1/relay/changes",
                       "/v1/relay/commands", "/v1/relay/queries", "/v1/process/restart")
 
 

@@ -121,6 +121,7 @@ GUARDED_OPTIONS = {"--accept-data-loss", "--from-disk-log", "--recreate"}
 HARMLESS_ROUTES = {
     "POST /v1/catalog/rebuild", "POST /v1/controllers/{name}/giveback",
     "POST /v1/controllers/{name}/takeover", "POST /v1/deleted-volumes/{uuid}/undelete",
+    "POST /v1/controllers/{name}/measure",
     "POST /v1/groups", "POST /v1/groups/{name}/add", "POST /v1/hosts",
     "POST /v1/hosts/{name}/overlap", "DELETE /v1/hosts/{name}/overlap", "PUT /v1/pairs/{name}",
     "POST /v1/replications", "POST /v1/replications/{name}/add",

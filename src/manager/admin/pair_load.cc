@@ -1,11 +1,13 @@
 #include "manager/admin/pair_load.h"
 
+#include <algorithm>
+
 #include "manager/admin/running_configuration.h"
 #include "protocol/pool_space.h"
 
 namespace pairstore {
 
-SurvivorLoad measure_survivor_load(std::span<const PoolView> pair_views) {
+double estimate_survivor_load(std::span<const PoolView> pair_views) {
   double writes_per_second = 0;
   double busy_core_count = 0;
   uint32_t core_count = UINT32_MAX;
@@ -17,8 +19,16 @@ SurvivorLoad measure_survivor_load(std::span<const PoolView> pair_views) {
     }
   }
   const Settings& settings = pair_views.front().pool.get_settings();
-  return {writes_per_second / settings.placement.survivor_writes_per_second,
-          busy_core_count / core_count};
+  return std::max(writes_per_second / settings.placement.survivor_writes_per_second,
+                  busy_core_count / core_count);
+}
+
+double count_equivalent_writes(double reads, double read_bytes, double writes, double write_bytes) {
+  constexpr double kEquivalentWriteSize = 8192;
+  // A controller sends a written byte three times, and a read byte once.
+  constexpr double kReadsPerWrite = 3;
+  return std::max(writes, write_bytes / kEquivalentWriteSize) +
+         (std::max(reads, read_bytes / kEquivalentWriteSize) / kReadsPerWrite);
 }
 
 uint64_t get_capacity_bytes(const PoolView& view) {

@@ -1,26 +1,18 @@
 // How much of a pair's and a pool's capacity is in use, for placement and balancing.
 #pragma once
 
-#include <algorithm>
 #include <span>
 
 #include "manager/admin/pool_view.h"
 
 namespace pairstore {
 
-// The recent load on all pools of one pair, as fractions of what one controller can carry.
-struct SurvivorLoad {
-  // Above 1, a takeover overloads the survivor.
-  [[nodiscard]] double get_value() const { return std::max(write_fraction, busy_fraction); }
+// Returns the recent load on all pools of one pair, as a fraction of what one controller can carry:
+// the larger of its write rate and its event loops' busy time. Above 1, a takeover overloads it.
+double estimate_survivor_load(std::span<const PoolView> pair_views);
 
-  double write_fraction = 0;  // Of placement.survivor_writes_per_second.
-  double busy_fraction = 0;   // The event loops' busy time, of the controller's cores.
-};
-
-SurvivorLoad measure_survivor_load(std::span<const PoolView> pair_views);
-inline double estimate_survivor_load(std::span<const PoolView> pair_views) {
-  return measure_survivor_load(pair_views).get_value();
-}
+// Returns the number of 8 KiB writes that load a controller as much as these requests do.
+double count_equivalent_writes(double reads, double read_bytes, double writes, double write_bytes);
 
 uint64_t get_capacity_bytes(const PoolView& view);
 // Used or reserved, without the deleted volumes, which the pool purges when it lacks space.
