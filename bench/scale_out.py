@@ -87,7 +87,8 @@ def start_nodes(machine: Machine, arguments: argparse.Namespace) -> None:
         machine.cluster.run_dev("start", *nodes)
 
 
-def create_objects(machine: Machine, volumes_per_pool: int) -> dict[str, float]:
+def create_objects(machine: Machine, volumes_per_pool: int,
+                   registered_hosts_per_pool: int) -> dict[str, float]:
     """Create the pools, volumes and hosts, and return the seconds that each command took."""
     cluster, controllers = machine.cluster, machine.list_machines("controller")
     hosts_per_pool = machine.plan["hosts_per_pool"]
@@ -110,7 +111,7 @@ def create_objects(machine: Machine, volumes_per_pool: int) -> dict[str, float]:
             return measure_seconds(lambda: list(executor.map(create, range(count))))
 
     volume_count = max(volumes_per_pool, hosts_per_pool) * len(controllers)
-    host_count = hosts_per_pool * len(controllers)
+    host_count = registered_hosts_per_pool * len(controllers)
     return {
         f"create {len(controllers)} pools": measure_seconds(create_pools),
         f"create {volume_count} volumes": measure_creation(create_volume, volume_count),
@@ -126,12 +127,14 @@ def prepare_cluster(machine: Machine, arguments: argparse.Namespace) -> None:
     """Create the pools, volumes and hosts, and fill the volumes that get load."""
     start_time = machine.wait_for_all_machines()
     if machine.role == "manager":
-        machine.write_result("prepare", start_time,
-                             {"seconds": create_objects(machine, arguments.volumes_per_pool)})
+        machine.write_result("prepare", start_time, {"seconds": create_objects(
+            machine, arguments.volumes_per_pool, arguments.registered_hosts_per_pool)})
     machine.wait_for_all_machines()
     if machine.role == "load":  # A load with reads fills its volumes first.
-        machine.cluster.run("bench", *machine.list_volumes(machine.name.removesuffix("-load")),
-                            "--overwrite", "--read-fraction=1", "--duration=100ms")
+        machine.write_result("prepare", start_time, {"fill_seconds": measure_seconds(
+            lambda: machine.cluster.run(
+                "bench", *machine.list_volumes(machine.name.removesuffix("-load")), "--overwrite",
+                "--read-fraction=1", "--duration=100ms"))})
 
 
 def run_scenarios(machine: Machine, arguments: argparse.Namespace) -> None:
@@ -174,6 +177,8 @@ def parse_arguments() -> argparse.Namespace:
                           help="iperf3 uses the next two")
     network.add_argument("--seconds", type=count, default=8, help="length of the measurement")
     prepare.add_argument("--volumes-per-pool", type=count, default=113, help="idle ones included")
+    prepare.add_argument("--registered-hosts-per-pool", type=int, default=30,
+                         help="host records; the load does not use them")
     load.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     load.add_argument("--seconds", type=count, help="scales each scenario to this length")
     report = subparsers.add_parser("report", help="Print the table.")

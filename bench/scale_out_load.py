@@ -11,11 +11,12 @@ from typing import Callable, Optional
 
 from harness.bench_process import BenchProcess
 from harness.cluster import JsonObject
-from harness.waiting import wait_until
+from harness.waiting import poll_until
 from scale_out_machine import Machine, sleep_until
 
 TIMELINE_INTERVAL_SECONDS = 0.5
-RECOVERY_TIMEOUT_SECONDS = 240
+# A controller that counts as slow gets no resync and no giveback, so the run continues after this.
+RECOVERY_TIMEOUT_SECONDS = 30
 SLOWDOWN_FACTOR = 5
 THROTTLE_PERIOD_SECONDS = 0.1
 
@@ -23,12 +24,15 @@ THROTTLE_PERIOD_SECONDS = 0.1
 Fault = Callable[[Machine, float], None]
 
 
+def give_back(machine: Machine, controller: str) -> bool:
+    return machine.cluster.run("giveback", controller, expected_status=None).returncode == 0
+
+
 def kill_controller(machine: Machine, end_time: float) -> None:
     machine.cluster.run_dev("kill", machine.name)
     sleep_until(end_time)
     machine.cluster.run_dev("start", machine.name)
-    wait_until(lambda: machine.cluster.run("giveback", machine.name, expected_status=None)
-               .returncode == 0, f"{machine.name} gets its pool back", RECOVERY_TIMEOUT_SECONDS)
+    poll_until(lambda: give_back(machine, machine.name), RECOVERY_TIMEOUT_SECONDS, interval=0.2)
 
 
 def throttle_cpu(machine: Machine, end_time: float) -> None:
@@ -80,11 +84,16 @@ SCENARIOS = {
 
 
 def restore_cluster(machine: Machine) -> None:
-    """Wait until every pool is at home and in sync."""
-    for pool in machine.cluster.wait_for_pools(timeout=RECOVERY_TIMEOUT_SECONDS, state="online",
-                                               mirror_state="in_sync", takeover_possible=True):
-        if pool["current_owner"] != pool["home_owner"]:
-            machine.cluster.run("giveback", pool["home_owner"])
+    """Wait until every pool is in sync, unless its mirror is bypassed, and give the pools back."""
+    def is_settled(pool: JsonObject) -> bool:
+        return bool(pool["takeover_possible"] and pool["mirror_state"] == "in_sync"
+                    or " is slow: " in pool.get("mirror_obstacle", ""))
+
+    poll_until(lambda: all(map(is_settled, machine.cluster.get_pools())), RECOVERY_TIMEOUT_SECONDS)
+    controllers = {pool["home_owner"] for pool in machine.cluster.get_pools()
+                   if pool["current_owner"] != pool["home_owner"]}
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda controller: give_back(machine, controller), controllers))
 
 
 def describe_pools(machine: Machine) -> list[JsonObject]:

@@ -16,9 +16,12 @@ from harness.waiting import wait_until
 
 PLAN_FILE_NAME = "machines.json"
 BARRIER_TIMEOUT_SECONDS = 500
+TCP_ESTABLISHED = "01"
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 METRIC_PATTERN = re.compile(
-    r"^pairstore_(pool_written_bytes|pool_read_bytes|shelf_written_bytes)_total\S* (\S+)$", re.M)
+    r"^pairstore_(pool_written_bytes|pool_read_bytes|pool_store_written_bytes|loop_busy_seconds|"
+    r"shelf_(?:log_)?(?:written|read)_bytes)_total(?:\S*source=\"(\w+))?\S* (\S+)$", re.M)
+JOURNAL_PATTERN = re.compile(r"^pairstore_pool_journal_(used|size)_bytes\S* (\S+)$", re.M)
 
 
 def list_machine_names(pair_count: int, shelf_count: int) -> list[str]:
@@ -96,19 +99,29 @@ class Machine:
                                     "machine": self.name, **values}))
 
     def read_counters(self) -> dict[str, float]:
-        """Return counters that only grow, except when the node restarts."""
+        """Return counters that only grow until the node restarts, and gauges named current_*."""
         counters: dict[str, float] = collections.defaultdict(float, time=time.time())
         counters.update(zip(CPU_STATES, map(float, Path("/proc/stat").read_text().split()[1:])))
         for line in Path("/proc/net/dev").read_text().splitlines():
             name, _, fields = line.partition(":")
             if name.strip() == self.plan["interface"]:
+                counters["received_bytes"] = float(fields.split()[0])
                 counters["sent_bytes"] = float(fields.split()[8])
+        counters["disk_busy_ms"] = max(
+            float(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines())
+        counters["current_unacknowledged_bytes"] = sum(
+            int(fields[4].partition(":")[0], 16)
+            for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+            if fields[3] == TCP_ESTABLISHED)
         if self._node:
             with contextlib.suppress(OSError, ValueError, http.client.HTTPException):  # It is down.
                 stat = Path(f"/proc/{self.cluster.get_process_id(self.name)}/stat").read_text()
                 counters["node_ticks"] = sum(map(float, stat.rpartition(")")[2].split()[11:13]))
-                for name, value in METRIC_PATTERN.findall(self._read_metrics()):
-                    counters[name] += float(value)
+                metrics = self._read_metrics()
+                for name, source, value in METRIC_PATTERN.findall(metrics):
+                    counters[source or name] += float(value)
+                for name, value in JOURNAL_PATTERN.findall(metrics):
+                    counters[f"current_journal_{name}_bytes"] += float(value)
         return counters
 
     def _read_metrics(self) -> str:

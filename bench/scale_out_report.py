@@ -43,6 +43,11 @@ def subtract_counters(result: JsonObject, start: float, end: float) -> dict[str,
     return growth
 
 
+def compute_gauge_mean(result: JsonObject, name: str, start: float, end: float) -> float:
+    return statistics.fmean(sample.get(f"current_{name}", 0)
+                            for sample in result["samples"][int(start):int(end) + 1])
+
+
 def list_intervals(load: JsonObject, start: float, end: float) -> list[JsonObject]:
     offset = load["load_start_time"] - load["start_time"]
     return [interval for interval in load["report"]["timeline"]
@@ -65,7 +70,7 @@ def describe_phase(run: Run, start: float, end: float, network_rate: float) -> R
         for load in loads)
     growth = {role: [subtract_counters(result, start, end)
                      for result in select_role(run, role).values()]
-              for role in ("controller", "shelf")}
+              for role in ("controller", "shelf", "load")}
 
     def sum_counter(role: str, name: str) -> float:
         return sum(counters[name] for counters in growth[role])
@@ -74,8 +79,12 @@ def describe_phase(run: Run, start: float, end: float, network_rate: float) -> R
         reply_bytes = sum_counter("controller", "pool_read_bytes")
         for label, byte_count in (
                 ("sent by controllers", sum_counter("controller", "sent_bytes") - reply_bytes),
+                ("received by controllers", sum_counter("controller", "received_bytes")),
                 ("sent by shelves", sum_counter("shelf", "sent_bytes")),
-                ("written by shelves", sum_counter("shelf", "shelf_written_bytes"))):
+                ("written by shelves", sum_counter("shelf", "shelf_written_bytes")),
+                ("logged by shelves", sum_counter("shelf", "shelf_log_written_bytes")),
+                *((f"checkpointed {source}", sum_counter("controller", source))
+                  for source in ("host_data", "relocated_data", "metadata"))):
             yield f"{label} per host byte", f"{byte_count / host_bytes:.2f}"
         for factor in (MIN_SENT_BYTES_PER_HOST_BYTE, TARGET_SENT_BYTES_PER_HOST_BYTE):
             if network_rate:
@@ -88,6 +97,15 @@ def describe_phase(run: Run, start: float, end: float, network_rate: float) -> R
             yield f"{role} CPU: node, other, stolen, idle", ", ".join(
                 f"{ticks / tick_count:.0%}"
                 for ticks in (node, tick_count - node - stolen - idle, stolen, idle))
+            yield f"{role} disk busy, %", format_spread(
+                counters["disk_busy_ms"] / 10 / (end - start) for counters in machines)
+            yield f"{role} unacknowledged in sockets, MB", format_spread(
+                compute_gauge_mean(result, "unacknowledged_bytes", start, end) / 1e6
+                for result in select_role(run, role).values())
+    yield "journal used, %", format_spread(
+        100 * compute_gauge_mean(result, "journal_used_bytes", start, end)
+        / max(1, compute_gauge_mean(result, "journal_size_bytes", start, end))
+        for result in select_role(run, "controller").values())
 
 
 def describe_load(run: Run, network_rate: float) -> Rows:
@@ -115,9 +133,16 @@ def describe_load(run: Run, network_rate: float) -> Rows:
                       if "recovery_seconds" in result]:
         yield "end of the fault until its repair, s", format_spread(recoveries)
     final_pools = manager["final_pools"]
-    yield "changes of owner", str(sum(
-        final["epoch"] - initial["epoch"]
-        for initial, final in zip(manager["initial_pools"], final_pools)))
+    faulty_pairs = {name.partition("-")[0] for name, result in run.items()
+                    if "recovery_seconds" in result}
+    change_counts = {True: 0, False: 0}
+    for initial, final in zip(manager["initial_pools"], final_pools):
+        change_counts[final["name"].partition("-")[0] in faulty_pairs] += (
+            final["epoch"] - initial["epoch"])
+    yield "changes of owner in pairs with a fault, in others", (
+        f"{change_counts[True]}, {change_counts[False]}")
+    yield "at the start: in sync", str(
+        sum(pool["mirror_state"] == "in_sync" for pool in manager["initial_pools"]))
     yield "at the end: in sync, with local logs", ", ".join(
         str(sum(pool[key] == value for pool in final_pools))
         for key, value in (("mirror_state", "in_sync"), ("log_location", "controllers")))
@@ -140,6 +165,9 @@ def describe_run(step: str, run: Run, network_rate: float) -> Rows:
     elif step == "prepare":
         for label, seconds in run["manager"]["seconds"].items():
             yield f"{label}, s", f"{seconds:.3f}"
+        if loads := select_role(run, "load").values():
+            yield "fill a pool and read it back, s", format_spread(
+                load["fill_seconds"] for load in loads)
     else:
         yield from describe_load(run, network_rate)
 
