@@ -101,7 +101,10 @@ Task<> Standby::poll_mailbox() {
   if (receiver && complete) accept_mirror(std::move(receiver), *record);
   takeover_deferral_.record_partner_attempt(find_partner_attempt(*record),
                                             node_.runtime.get_time());
-  if (is_partner_serving(record->epoch())) takeover_deferral_.reset_timeouts();
+  if (is_partner_serving(record->epoch())) {
+    takeover_deferral_.reset_timeouts();
+    has_served_last_ = false;
+  }
   // The record becomes visible to the partner only together with its evaluation.
   Status readiness = co_await evaluate_readiness(*record);
   readiness_ = std::move(readiness);
@@ -260,6 +263,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
     record_ = *record;
     readiness_ = {};
     may_omit_absent_nodes_ = false;
+    has_served_last_ = true;
     store_timeout_factor_ = 1;
     bypass_backoff_factor_ = 0;
     next_bypass_time_ = node_.runtime.get_time();
@@ -343,6 +347,7 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   if (status) {
     receiver_ = std::move(receiver);
     may_omit_absent_nodes_ = false;
+    has_served_last_ = false;
     takeover_error_.reset();
     // During a false alert the next takeover would start at once, and be preempted again.
     if (node_.partner.get_alert()) return;
@@ -450,7 +455,7 @@ bool Standby::is_owner_fenced_by_this_controller() const {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (state && state->reservation().holder() == node_.get_name()) ++reserved_count;
   }
-  return record_.current_owner() != node_.get_name() && reserved_count >= kShelfMajority;
+  return reserved_count >= kShelfMajority;
 }
 
 std::optional<TakeoverDeferral::PartnerAttempt> Standby::find_partner_attempt(
@@ -475,8 +480,10 @@ std::optional<TakeoverDeferral::PartnerAttempt> Standby::find_partner_attempt(
     const bool has_ended =
         status->incarnation() != incarnation || status->ended_epoch() >= attempt.epoch;
     // A late mailbox write of this controller ends an attempt that the partner repeats at once.
+    // That attempt may have written a record that names the partner, which is then no handover.
     if (has_ended && status->incarnation() == incarnation && status->can_take_pool() &&
-        record.current_owner() == node_.get_name() && node_.health.has_degraded_network()) {
+        (has_served_last_ || record.current_owner() == node_.get_name()) &&
+        node_.health.has_degraded_network()) {
       attempt.is_announced = true;
     }
     if (has_ended && !attempt.is_announced) return std::nullopt;

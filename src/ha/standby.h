@@ -104,6 +104,8 @@ class Standby {
   Status partner_wait_;
   std::optional<Status> backup_status_;  // Of back_up_unidentified_journal().
   bool may_omit_absent_nodes_ = false;
+  // True from the end of an epoch of this controller until the partner is known to serve.
+  bool has_served_last_ = false;
   std::optional<JournalPosition> scanned_checkpoint_;
   // Of the last record for which the journal was restored from the local log.
   std::optional<std::tuple<JournalPosition, Epoch, bool /*is_in_sync*/>> restored_record_key_;
