@@ -125,10 +125,12 @@ def run_scenario(machine: Machine, name: str, scenario: Scenario) -> None:
     machine.wait_for_all_machines()
     with contextlib.ExitStack() as cleanup:
         load = None
-        if machine.role == "load":
-            load = cleanup.enter_context(start_load(machine, scenario.options))
-            result["load_start_time"] = time.time() - load.get_elapsed_seconds()
-        start_time = machine.wait_for_all_machines()
+        try:
+            if machine.role == "load":
+                load = cleanup.enter_context(start_load(machine, scenario.options))
+                result["load_start_time"] = time.time() - load.get_elapsed_seconds()
+        finally:  # A load that fails to start must not block the other machines.
+            start_time = machine.wait_for_all_machines()
         injection = None
         if scenario.fault and machine.name in machine.list_machines("controller")[
                 ::2 * scenario.pair_stride]:

@@ -30,17 +30,19 @@ Status bring_pools_online(UringRuntime& runtime, const ClusterConfig& config, bo
   std::string problems;
   const auto are_pools_ready = [&] {
     problems.clear();
+    std::vector<Task<Status>> creations;
     for (const PoolView& view :
          runtime.run_task(fetch_pool_views(runtime, config, kDefaultStatusTimeout))) {
       if (view.is_awaiting_creation()) {
-        // After a failure, the next view shows the cause.
-        std::ignore = runtime.run_task(create_pool(runtime, view.pool, is_new, timeout));
+        creations.push_back(create_pool(runtime, view.pool, is_new, timeout));
       }
       if (!is_new && view.get_server_index()) continue;
       const std::string problem = view.get_redundancy_problem();
       if (!problem.empty())
         problems += fmt::format("\n  {} {}", view.pool.get_pool().name, problem);
     }
+    // After a failure, the next view shows the cause.
+    for (Task<Status>& creation : creations) std::ignore = runtime.run_task(std::move(creation));
     return problems.empty();
   };
   if (poll_until(are_pools_ready, timeout, kStatusPollInterval)) return {};

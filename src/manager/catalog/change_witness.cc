@@ -127,15 +127,20 @@ Status ChangeWitness::store_in_witnesses(const Counter& counter) {
   record.set_name(kCounterKey);
   record.set_version(counter.count);
   record.set_value(counter.membership_version);
+  std::vector<PoolLocator> witnesses;
+  witnesses.reserve(kWitnessCount);
   for (const std::string& name : witness_names_) {
-    Status status = pools_.execute_command(*find_pool(*counter.membership.config, name), command,
-                                           kWitnessTimeout);
-    // No counter is trusted while such a pool answers.
-    if (status || is_below_third_level(status.error())) continue;
-    failure_times_[name] = std::chrono::steady_clock::now();
-    return status;
+    witnesses.push_back(*find_pool(*counter.membership.config, name));
   }
-  return {};
+  const std::vector<Status> statuses = pools_.execute_commands(witnesses, command, kWitnessTimeout);
+  Status result;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    // No counter is trusted while such a pool answers.
+    if (statuses[index] || is_below_third_level(statuses[index].error())) continue;
+    failure_times_[witness_names_[index]] = std::chrono::steady_clock::now();
+    result = statuses[index];
+  }
+  return result;
 }
 
 Status ChangeWitness::select_witnesses(const Membership& membership) {
