@@ -34,11 +34,7 @@ Revision HostSnapshot::get_host_revision(const std::string& name) const {
 }
 
 Result<HostSnapshot> HostCache::read_snapshot() {
-  Entry entry;
-  {
-    const std::scoped_lock lock(mutex_);
-    entry = entry_;
-  }
+  Entry entry = copy_entry();
   const Result<StoredValue> state = store_.read_key(kHostStateKey);
   if (!state) return forward_error(state);
   const uint64_t interruption_count = store_.get_interruption_count();
@@ -61,6 +57,26 @@ Result<HostSnapshot> HostCache::read_snapshot() {
   const std::scoped_lock lock(mutex_);
   entry_ = entry;  // If a newer entry is replaced, the next call reads its changes again.
   return entry.snapshot;
+}
+
+void HostCache::add_committed_host(const proto::HostRecord& host,
+                                   Revision previous_state_revision) {
+  Entry entry = copy_entry();
+  if (previous_state_revision == 0 || entry.state_revision != previous_state_revision) return;
+  const auto values = store_.read_keys({kHostStateKey, kHostPrefix + host.name()});
+  if (!values || store_.get_interruption_count() != entry.interruption_count) return;
+  const StoredValue& stored = values->back();
+  const bool is_last_change =
+      stored.revision == values->front().revision && stored.value == host.SerializeAsString();
+  if (!is_last_change || !entry.snapshot.apply_changes({{host.name(), stored}})) return;
+  entry.state_revision = stored.revision;
+  const std::scoped_lock lock(mutex_);
+  entry_ = entry;
+}
+
+HostCache::Entry HostCache::copy_entry() {
+  const std::scoped_lock lock(mutex_);
+  return entry_;
 }
 
 void HostCache::clear() {

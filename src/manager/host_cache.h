@@ -53,6 +53,9 @@ class HostCache {
 
   // The result has every change that was committed before the call.
   Result<HostSnapshot> read_snapshot();
+  // Spares the next call the store's scan of all records. Requires that a transaction has written
+  // host, and no other record, on condition that kHostStateKey had previous_state_revision.
+  void add_committed_host(const proto::HostRecord& host, Revision previous_state_revision);
   // Makes the next call read every record.
   void clear();
 
@@ -62,6 +65,8 @@ class HostCache {
     Revision state_revision = 0;  // Read before the snapshot.
     uint64_t interruption_count = 0;
   };
+
+  Entry copy_entry();
 
   KeyValueStore& store_;
   std::mutex mutex_;

@@ -2,6 +2,8 @@
 
 #include <absl/time/clock.h>
 
+#include <future>
+
 #include "manager/admin/pool_view.h"
 #include "manager/catalog/pool_checkpoints.h"
 #include "manager/catalog/request_records.h"
@@ -316,6 +318,13 @@ Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_
   const bool is_complete = committed_host.version() == 0;
   const std::vector<uint32_t> buckets =
       is_complete ? list_host_buckets() : std::vector{get_host_bucket(committed_host.name())};
+  // Each round waits for the slowest pool. So a record that is still the newest is sent at once.
+  std::future<std::vector<Status>> send_results;
+  if (!is_complete &&
+      compared->get_host(committed_host.name()).version() == committed_host.version()) {
+    send_results = std::async(std::launch::async,
+                              [&] { return send_host(pools_, pools, committed_host, timeout); });
+  }
   auto replicas = pools_.execute_queries(pools, make_host_query(*compared, buckets), timeout);
   if (!pools.empty() && std::ranges::none_of(replicas, &Result<proto::QueryResult>::has_value)) {
     return forward_error(replicas.front());
@@ -323,6 +332,7 @@ Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_
   if (!is_complete) *replicas.emplace_back()->add_hosts() = committed_host;
   const Result<HostSnapshot> hosts = merge_replicas(replicas);
   if (!hosts) return forward_error(hosts);
+  if (send_results.valid()) add_sent_host(committed_host, send_results.get(), replicas);
   const Status status = send_missing_hosts(
       pools_, {.pools = pools, .buckets = buckets, .compared = *compared, .replicas = replicas},
       *hosts, timeout);
@@ -374,7 +384,9 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
   add_request_effect(transaction, request_id, host->SerializeAsString());
   const Result<bool> is_committed = store_.commit_transaction(transaction);
   if (!is_committed) return forward_error(is_committed);
-  return *is_committed ? std::optional(*host) : std::nullopt;
+  if (!*is_committed) return std::nullopt;
+  cache_.add_committed_host(*host, state->revision);
+  return *host;
 }
 
 Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update_in_pool(

@@ -10,6 +10,8 @@
 namespace pairstore {
 namespace {
 
+bool is_unavailable(const Status& status) { return !status && status.error().is_retryable(); }
+
 // Returns the names of the records of hosts that are newer than in replica.
 std::vector<std::string> list_missing_hosts(const HostComparison& comparison,
                                             const proto::QueryResult& replica,
@@ -50,6 +52,21 @@ proto::Query make_host_query(const HostSnapshot& hosts, const std::vector<uint32
   return query;
 }
 
+std::vector<Status> send_host(PoolGateway& gateway, const std::vector<PoolLocator>& pools,
+                              const proto::HostRecord& host, Duration timeout) {
+  proto::Command command;
+  *command.mutable_access()->mutable_put_host() = host;
+  return gateway.execute_commands(pools, command, timeout);
+}
+
+void add_sent_host(const proto::HostRecord& host, std::span<const Status> results,
+                   std::span<Result<proto::QueryResult>> replicas) {
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (is_unavailable(results[index])) replicas[index] = forward_error(results[index]);
+    if (results[index] && replicas[index]) *replicas[index]->add_hosts() = host;
+  }
+}
+
 Status send_missing_hosts(PoolGateway& gateway, const HostComparison& comparison,
                           const HostSnapshot& hosts, Duration timeout) {
   std::vector<Status> statuses(comparison.pools.size());
@@ -64,18 +81,13 @@ Status send_missing_hosts(PoolGateway& gateway, const HostComparison& comparison
       pool_indices_by_host[name].push_back(index);
     }
   }
-  const auto is_unavailable = [](const Status& status) {
-    return !status && status.error().is_retryable();
-  };
   for (auto& [name, indices] : pool_indices_by_host) {
     // A record that a pool refuses must not keep the revocations of other hosts from it.
     std::erase_if(indices, [&](size_t index) { return is_unavailable(statuses[index]); });
     std::vector<PoolLocator> pools;
     pools.reserve(indices.size());
     for (const size_t index : indices) pools.push_back(comparison.pools[index]);
-    proto::Command command;
-    *command.mutable_access()->mutable_put_host() = hosts.get_host(name);
-    const std::vector<Status> results = gateway.execute_commands(pools, command, timeout);
+    const std::vector<Status> results = send_host(gateway, pools, hosts.get_host(name), timeout);
     for (size_t position = 0; position < indices.size(); ++position) {
       Status& status = statuses[indices[position]];
       if (status || is_unavailable(results[position])) status = results[position];

@@ -19,6 +19,14 @@ struct HostComparison {
   std::span<const Result<proto::QueryResult>> replicas;  // Begins with one for each pool.
 };
 
+// The result is in the order of pools.
+std::vector<Status> send_host(PoolGateway& gateway, const std::vector<PoolLocator>& pools,
+                              const proto::HostRecord& host, Duration timeout);
+
+// Updates the pools' replicas by the results of a send_host() that ran concurrently with the query.
+void add_sent_host(const proto::HostRecord& host, std::span<const Status> results,
+                   std::span<Result<proto::QueryResult>> replicas);
+
 // Sends each pool that has answered the records of hosts in the compared buckets that it lacks.
 // Returns the first error of a pool, after it has updated all others.
 Status send_missing_hosts(PoolGateway& gateway, const HostComparison& comparison,

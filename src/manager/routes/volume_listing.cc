@@ -1,5 +1,8 @@
 #include "manager/routes/volume_listing.h"
 
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
 #include <future>
 #include <set>
 
@@ -10,6 +13,9 @@ namespace {
 
 // Keeps the pages long enough if one of many pools has most of the snapshots.
 constexpr uint32_t kMinEntriesPerPool = 1000;
+// Describing the entries takes most of a long listing's time.
+constexpr size_t kMinEntriesPerThread = 1000;
+constexpr size_t kMaxThreadCount = 4;
 
 struct Listing {
   std::map<std::string, std::vector<LocatedVolume>> families;  // By volume name.
@@ -66,8 +72,9 @@ proto::Query make_listing_query(const ListingOptions& options, size_t pool_count
 // Adds an empty family for each name that a pool or the catalog knows, but no pool has listed.
 Result<Listing> query_listing(Manager& manager, const ListingOptions& options, Duration timeout) {
   const Result<Membership> membership = manager.catalog.read_membership();
-  const auto entries = membership ? manager.catalog.read_entries() : forward_error(membership);
-  if (!entries) return forward_error(entries);
+  if (!membership) return forward_error(membership);
+  auto pending_entries =
+      std::async(std::launch::async, [&manager] { return manager.catalog.read_entries(); });
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const proto::Query query = make_listing_query(options, pools.size());
   auto contents = manager.pools.execute_queries(pools, query, timeout);
@@ -89,6 +96,8 @@ Result<Listing> query_listing(Manager& manager, const ListingOptions& options, D
     known_names.insert(contents[index]->moving_names().begin(),
                        contents[index]->moving_names().end());
   }
+  const auto entries = pending_entries.get();
+  if (!entries) return forward_error(entries);
   for (const auto& [name, entry] : **entries) {
     if (queried_pools.contains(entry.value)) {
       if (!listing.families.contains(name)) known_names.insert(name);
@@ -121,6 +130,26 @@ Status locate_family(Manager& manager, const std::string& name,
   }
 }
 
+// Returns the elements of a JSON array, without its brackets.
+std::string format_entries(std::span<const LocatedVolume* const> entries,
+                           Json (*describe)(const LocatedVolume&)) {
+  const auto format_part = [describe](std::span<const LocatedVolume* const> part) {
+    return absl::StrJoin(part, ",", [describe](std::string* text, const LocatedVolume* entry) {
+      *text += format_json(describe(*entry));
+    });
+  };
+  const size_t part_size = std::max(kMinEntriesPerThread, (entries.size() / kMaxThreadCount) + 1);
+  std::vector<std::future<std::string>> parts;
+  for (size_t index = 0; index < entries.size(); index += part_size) {
+    parts.push_back(
+        std::async(index == 0 ? std::launch::deferred : std::launch::async, format_part,
+                   entries.subspan(index, std::min(part_size, entries.size() - index))));
+  }
+  std::string text;
+  for (auto& part : parts) absl::StrAppend(&text, text.empty() ? "" : ",", part.get());
+  return text;
+}
+
 Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
                                            const ListingOptions& options,
                                            Json (*describe)(const LocatedVolume&)) {
@@ -141,7 +170,7 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
       }
     }
   }
-  Json entries = Json::array();
+  std::vector<const LocatedVolume*> entries;
   std::string_view last_name;
   for (const auto& [name, member] : selection) {
     // The next page would repeat a name that two pools have.
@@ -149,12 +178,10 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
       listing->end_name = name;
       break;
     }
-    entries.push_back(describe(*member));
+    entries.push_back(member);
     last_name = name;
   }
-  // Adding a member copies the earlier ones, so the entries are moved in last.
-  const char* key = options.lists_snapshots ? "snapshots" : "volumes";
-  Json body{{key, nullptr}, {"errors", listing->errors}};
+  Json body{{"errors", listing->errors}};
   for (Json& volume : listing->unavailable_volumes) {
     const std::string name = volume["name"];
     if (name >= listing->first_name && listing->precedes_end(name) &&
@@ -163,8 +190,11 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
     }
   }
   if (listing->end_name) body["next"] = *listing->end_name;
-  body[key] = std::move(entries);
-  return make_json_response(body);
+  ApiResponse response = make_json_response(body);
+  response.body.insert(1, fmt::format(R"("{}":[{}],)",
+                                      options.lists_snapshots ? "snapshots" : "volumes",
+                                      format_entries(entries, describe)));
+  return response;
 }
 
 }  // namespace
@@ -172,7 +202,7 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
 Result<ApiResponse> list_pool_contents(Manager& manager, Duration timeout,
                                        const ListingOptions& options,
                                        Json (*describe)(const LocatedVolume&)) {
-  // A listing needs 2 KB per entry. The allocator would keep that in the heap of each of the
+  // A listing needs over 1 KB per entry. The allocator would keep that in the heap of each of the
   // server's threads, but releases the heap of a thread that exits.
   return std::async(std::launch::async, build_listing_response, std::ref(manager), timeout,
                     std::cref(options), describe)
