@@ -224,6 +224,7 @@ void SpeedMonitor::evaluate_comparison(const proto::SpeedReport& partner) {
     return;
   }
   slow_round_ = {.own = report_, .partner = partner};
+  if (suspicion_ == SpeedSuspicion::kNone) suspicion_ = SpeedSuspicion::kUnconfirmed;
   report_.set_slow_round_count(std::min(report_.slow_round_count() + 1, kVerdictRoundCount));
   if (report_.slow_round_count() < kVerdictRoundCount) return;
   suspicion_ = SpeedSuspicion::kSlow;

@@ -41,8 +41,8 @@ double sum_used_bandwidth(const proto::SpeedReport& report) {
   return report.send().used() + report.receive().used();
 }
 
-bool is_much_slower(const Capacity& own, const Capacity& partner, SpeedSuspicion suspicion) {
-  const double ratio = suspicion == SpeedSuspicion::kSlow ? kRecoveredTotalRatio : kSlowTotalRatio;
+bool is_much_slower(const Capacity& own, const Capacity& partner, bool is_known_slow) {
+  const double ratio = is_known_slow ? kRecoveredTotalRatio : kSlowTotalRatio;
   return own.total() > ratio * partner.total() && own.probed() > kSlowProbeRatio * partner.probed();
 }
 
@@ -52,23 +52,25 @@ bool is_link_slower(const proto::SpeedReport& faster, const proto::SpeedReport& 
                     SpeedSuspicion suspicion) {
   const Capacity& fast_link = (faster.*direction)();
   const Capacity& slow_link = (slower.*direction)();
-  // A link that is only a third as fast delays nobody while half of it is free. An idle partner
-  // would get half of the other's traffic.
+  // A link that is only a third as fast delays nobody while half of it is free. The other direction
+  // counts, because it can share the limit. An idle partner would get half of the other's traffic.
   const double needed =
-      suspicion == SpeedSuspicion::kUnready ? fast_link.used() : 2 * slow_link.used();
+      suspicion == SpeedSuspicion::kUnready ? fast_link.used() : 2 * sum_used_bandwidth(slower);
   if (suspicion != SpeedSuspicion::kSlow && slow_link.total() >= needed) return false;
   // Both directions of a virtual network can share one limit, of which a busy machine has less
   // left.
   const auto sum_directions = [](const proto::SpeedReport& report, const Capacity& link) {
     return link.total() + sum_used_bandwidth(report) - link.used();
   };
-  return is_much_slower(fast_link, slow_link, suspicion) &&
+  const bool is_known_slow =
+      suspicion == SpeedSuspicion::kSlow || suspicion == SpeedSuspicion::kUnconfirmed;
+  return is_much_slower(fast_link, slow_link, is_known_slow) &&
          sum_directions(faster, fast_link) > kSlowSumRatio * sum_directions(slower, slow_link);
 }
 
 std::string compare_resources(const proto::SpeedReport& faster, const proto::SpeedReport& slower,
                               SpeedSuspicion suspicion) {
-  if (is_much_slower(faster.cpu(), slower.cpu(), suspicion)) {
+  if (is_much_slower(faster.cpu(), slower.cpu(), suspicion == SpeedSuspicion::kSlow)) {
     return fmt::format("it gets {:.1f} cores, and its partner {:.1f}", slower.cpu().total(),
                        faster.cpu().total());
   }
@@ -134,8 +136,8 @@ bool has_sped_up(const proto::SpeedReport& own, const proto::SpeedReport& partne
                  const proto::SpeedReport& later) {
   const auto is_still_slow = [](const Capacity& own_capacity, const Capacity& earlier_capacity,
                                 const Capacity& later_capacity) {
-    return is_much_slower(own_capacity, earlier_capacity, SpeedSuspicion::kSlow) &&
-           is_much_slower(own_capacity, later_capacity, SpeedSuspicion::kSlow) &&
+    return is_much_slower(own_capacity, earlier_capacity, /*is_known_slow=*/true) &&
+           is_much_slower(own_capacity, later_capacity, /*is_known_slow=*/true) &&
            later_capacity.total() <= kMinSpeedup * earlier_capacity.total();
   };
   return !is_still_slow(own.cpu(), partner.cpu(), later.cpu()) &&

@@ -20,7 +20,10 @@ bool has_met_request(const proto::SpeedReport& report);
 
 // What is known about the partner before a round.
 enum class SpeedSuspicion : uint8_t {
-  kNone,     // A slow link counts only if the partner uses half of it.
+  kNone,  // A slow link counts only if both directions together use half of it.
+  // The last round has found it slow. A starved machine's bandwidth fluctuates, so the further
+  // rounds of a verdict need a smaller factor.
+  kUnconfirmed,
   kUnready,  // The partner is idle, and has not met a readiness request.
   kSlow,     // It has to be faster to recover than it had to be to stay in use.
 };

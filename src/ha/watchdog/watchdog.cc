@@ -51,6 +51,7 @@ class PollingWatchdog final : public Watchdog {
       report_.set_hang_timeout_ns(update_hang_timeout(stall_time).count());
     }
     const bool is_hung = stall_time >= get_hang_timeout();
+    if (is_hung && report_.state() != Report::STATE_HUNG) log_hang(stall_time);
     report_state(observation.incarnation, is_hung ? Report::STATE_HUNG : Report::STATE_RUNNING,
                  is_hung && is_process_frozen());
     if (is_hung && stall_time >= settings_.watchdog.reset_timeout) {
@@ -122,6 +123,15 @@ class PollingWatchdog final : public Watchdog {
       return loop.stall_time >= get_hang_timeout() / 2;
     };
     return report_.is_frozen() || (loops_.size() > 1 && std::ranges::all_of(loops_, is_stalled));
+  }
+
+  void log_hang(Duration stall_time) const {
+    const ThreadWaits waits = stall_waits_.value_or(ThreadWaits());
+    logger_.make_event_logger("").log_info(
+        "an event loop has made no progress for {:.3f} s, while threads waited {:.3f} s for a "
+        "CPU{}",
+        to_seconds(stall_time), to_seconds(waits.cpu_wait),
+        waits.has_uninterruptible_wait ? ", and one uninterruptibly" : "");
   }
 
   void report_state(uint64_t incarnation, Report::State state, bool is_frozen = false) {

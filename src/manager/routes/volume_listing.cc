@@ -191,9 +191,9 @@ Result<ApiResponse> build_listing_response(Manager& manager, Duration timeout,
   }
   if (listing->end_name) body["next"] = *listing->end_name;
   ApiResponse response = make_json_response(body);
-  response.body.insert(1, fmt::format(R"("{}":[{}],)",
-                                      options.lists_snapshots ? "snapshots" : "volumes",
-                                      format_entries(entries, describe)));
+  response.body.insert(
+      1, fmt::format(R"("{}":[{}],)", options.lists_snapshots ? "snapshots" : "volumes",
+                     format_entries(entries, describe)));
   return response;
 }
 

@@ -58,6 +58,28 @@ TEST(SlowResourceTest, ASlowLinkCountsOnlyOnceItIsFull) {
   EXPECT_NE(find_slow_resource(own, idle_partner, SpeedSuspicion::kSlow), "");
 }
 
+TEST(SlowResourceTest, BothDirectionsCanFillALink) {
+  const proto::SpeedReport own = make_network_report(100, 400, 500);
+  proto::SpeedReport partner = make_network_report(30, 60, 100);
+  EXPECT_EQ(find_slow_resource(own, partner, SpeedSuspicion::kNone), "");
+  partner.mutable_receive()->set_used(30 * kMiB);
+  EXPECT_EQ(find_slow_resource(own, partner, SpeedSuspicion::kNone),
+            "it sends 100 MiB/s, and its partner 500");
+}
+
+TEST(SlowResourceTest, AFactorOfTwoConfirmsOnlyASlowLink) {
+  const proto::SpeedReport own = make_network_report(100, 400, 500);
+  const proto::SpeedReport partner = make_network_report(120, 80, 200);
+  EXPECT_EQ(find_slow_resource(own, partner, SpeedSuspicion::kNone), "");
+  EXPECT_NE(find_slow_resource(own, partner, SpeedSuspicion::kUnconfirmed), "");
+  EXPECT_EQ(
+      find_slow_resource(own, make_network_report(140, 120, 260), SpeedSuspicion::kUnconfirmed),
+      "");
+  EXPECT_EQ(find_slow_resource(make_cpu_report(4, 4), make_cpu_report(1.5, 1.5),
+                               SpeedSuspicion::kUnconfirmed),
+            "");
+}
+
 TEST(SlowResourceTest, AnIdlePartnerIsSlowIfItCannotCarryItsHalfTwice) {
   const proto::SpeedReport partner = make_network_report(0, 100, 100);
   EXPECT_NE(
