@@ -137,8 +137,9 @@ def describe_load(run: Run, network_rate: float) -> Rows:
                     if "recovery_seconds" in result}
     change_counts = {True: 0, False: 0}
     for initial, final in zip(manager["initial_pools"], final_pools):
-        change_counts[final["name"].partition("-")[0] in faulty_pairs] += (
-            final["epoch"] - initial["epoch"])
+        if initial["epoch"] and final["epoch"]:  # 0 if `status` has timed out.
+            is_faulty = final["name"].partition("-")[0] in faulty_pairs
+            change_counts[is_faulty] += final["epoch"] - initial["epoch"]
     yield "changes of owner in pairs with a fault, in others", (
         f"{change_counts[True]}, {change_counts[False]}")
     yield "at the start: in sync", str(

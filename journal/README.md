@@ -27,6 +27,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5204](5204-where-the-time-goes-at-9fa95ba1.md) Where the time goes at 9fa95ba1
 - [5300](5300-two-pairs-on-separate-machines.md) Two pairs on separate machines
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
+- [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
+- [6301](6301-verdicts-among-eighty-controllers.md) Verdicts among eighty controllers
 
 ## Journal and logs
 
