@@ -47,10 +47,10 @@ The p99 under 1.2 million is a backlog, counted from each request's intended sta
 | Bytes per host byte, closed loop | Sent by controllers | Received by them | Of that, from shelves | Written by shelves |
 |---|---|---|---|---|
 | 6cec25df | 5.11 | 2.29 | 0.26 | 4.03 |
-| 2973aad4 | 2.95 | 2.31 | 0.33, or 0.25 without forwarded log writes | 1.92 |
+| 2973aad4 | 2.95 | 2.31 | 0.33 | 1.92 |
 | The least possible | 2.5 | 2 | 0 | 1.5 |
 
-**The guess that garbage collection's reads are the limit was wrong.** They are under 5% of a controller's 5.26 bytes in both directions, and its writes 5% more. A tunnel spends CPU time on both
+**The guess that garbage collection's reads are the limit was wrong.** They are at most 6% of a controller's 5.26 bytes in both directions, and its writes 5% more. A tunnel spends CPU time on both
 directions, so 65% of the sending limit needs 55 GB/s through the controllers, or 47 with no garbage collection and no metadata at all. iperf3 moved 60, or 54 if each pair runs at the pace of its slower controller.
 
 **Why the last were last.** Other tenants took their CPU time, and a mirrored pair runs at the pace of its slower controller:

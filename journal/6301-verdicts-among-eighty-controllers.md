@@ -19,7 +19,7 @@ The rule was too strict instead. A first round is one that no verdict or kill pr
 | 3 or more, **without a verdict** | 23 | 17.5 | 19.0 |
 | 3 or more, with one | 10 | 18.1 | 30.7 |
 
-One controller was 4 to 40 times slower in eleven rounds over 100 s, and kept its pool. There were two causes:
+One controller was 4 to 40 times slower in twelve rounds over 100 s, and kept its pool. There were two causes:
 
 - A slow link had to be half used in the slow direction. A starved VM's link has long stalls, so its windows keep it below that, and both directions share its limit.
 - One better moment in the second or third round ended the suspicion, for at least 10 s.
@@ -37,3 +37,7 @@ The logged figures of the 508 first rounds and the 65 confirming rounds, under o
 
 The last would also replace a controller whose slower link is nearly idle. A factor of two in the first round too was not built: those pairs carried 24,600 writes/s, which a survivor does not reliably exceed.
 CPU time keeps its factor of three in all rounds, because no verdict here depended on it.
+
+## The check
+
+Does the chosen rule raise the rate of such pairs, without moving the pools of others? One pair in seven had a starved controller, so eight pairs are the smallest cluster that is likely to have one.
