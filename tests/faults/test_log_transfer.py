@@ -29,16 +29,18 @@ PRINT_METRICS = ("import urllib.request as request; "
 @pytest.fixture
 def load(pair: IsolatedPair) -> Iterator[RecordedLoad]:
     """A light load, after the owner's journal has been filled and checkpoints have been stopped."""
-    def is_journal_full() -> bool:
+    def is_journal_above(fraction: float) -> bool:
         pool = pair.get_pool()
-        return bool(pool["journal_used_bytes"] > 0.9 * pool["journal_size_bytes"])
+        return bool(pool["journal_used_bytes"] > fraction * pool["journal_size_bytes"])
 
     volume = pair.cluster.create_volume("filler", size="128M", controller=OWNER)
     with RecordedLoad(pair.get_view(HOST), rate=30) as recorded_load:
         with BenchProcess(pair.get_view(HOST), volume, **UNTIL_STOPPED, rate=30_000):
             pair.throttle_shelves("512K")
-            wait_until(is_journal_full, "the journal is 90% full")
+            # While checkpoints complete, the pacer can hold the journal between 82 and 89%.
+            wait_until(lambda: is_journal_above(0.86), "the journal is 86% full")
             pair.throttle_shelves("4K")
+            wait_until(lambda: is_journal_above(0.9), "the journal is 90% full")
         recorded_load.wait_for_writes([OWNER], count=3)
         yield recorded_load
 
