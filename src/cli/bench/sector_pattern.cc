@@ -1,17 +1,36 @@
 #include "cli/bench/sector_pattern.h"
 
+#include <array>
+#include <utility>
+
 #include "base/types.h"
 #include "cli/bench/fast_random.h"
 
 namespace pairstore {
 namespace {
 
-constexpr uint64_t kPatternVersion = 1;
 constexpr size_t kWordsPerSector = kSectorSize / sizeof(uint64_t);
 constexpr size_t kHeaderWordCount = 4;
 
-uint64_t hash_label(const SectorLabel& label) {
-  uint64_t hash = kPatternVersion;
+// Releases up to feature level 4 write kStream, which costs a multiplication per word.
+enum class PatternVersion : uint8_t { kStream = 1, kTable = 2 };
+
+using SectorWords = std::array<uint64_t, kWordsPerSector>;
+
+SectorWords generate_stream(uint64_t seed) {
+  SectorWords words{};
+  FastRandom stream(seed);
+  for (uint64_t& word : std::span(words).subspan(1)) word = stream.generate_word();
+  return words;
+}
+
+const SectorWords& get_table() {
+  static const SectorWords table = generate_stream(0);
+  return table;
+}
+
+uint64_t hash_label(PatternVersion version, const SectorLabel& label) {
+  uint64_t hash = std::to_underlying(version);
   for (const uint64_t field : {label.volume_key, label.sector, label.value}) {
     hash = FastRandom(hash ^ field).generate_word();
   }
@@ -28,19 +47,36 @@ uint64_t load_word(ByteSpan data, size_t index) {
   return word;
 }
 
+// The pseudorandom value of word i is masks[i] + addend.
+std::optional<SectorLabel> decode_words(ByteSpan data, PatternVersion version,
+                                        const SectorWords& masks, uint64_t addend) {
+  const auto unmask_word = [&](size_t index) {
+    return load_word(data, index) ^ (masks[index] + addend);
+  };
+  const SectorLabel label{
+      .volume_key = unmask_word(1), .sector = unmask_word(2), .value = unmask_word(3)};
+  if (load_word(data, 0) != hash_label(version, label)) return std::nullopt;
+  uint64_t difference = 0;
+#pragma GCC unroll 6
+  for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
+    difference |= unmask_word(index);
+  }
+  return difference == 0 ? std::optional(label) : std::nullopt;
+}
+
 }  // namespace
 
 void fill_sectors(SectorLabel first_label, MutableByteSpan data) {
+  const SectorWords table = get_table();  // A copy cannot alias data, so the loop is vectorized.
   for (SectorLabel label = first_label; !data.empty(); ++label.sector) {
-    const uint64_t seed = hash_label(label);
-    FastRandom stream(seed);
+    const uint64_t seed = hash_label(PatternVersion::kTable, label);
     store_word(data, 0, seed);
-    store_word(data, 1, stream.generate_word() ^ label.volume_key);
-    store_word(data, 2, stream.generate_word() ^ label.sector);
-    store_word(data, 3, stream.generate_word() ^ label.value);
+    store_word(data, 1, (table[1] + seed) ^ label.volume_key);
+    store_word(data, 2, (table[2] + seed) ^ label.sector);
+    store_word(data, 3, (table[3] + seed) ^ label.value);
 #pragma GCC unroll 6
     for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
-      store_word(data, index, stream.generate_word());
+      store_word(data, index, table[index] + seed);
     }
     data = data.subspan(kSectorSize);
   }
@@ -48,17 +84,10 @@ void fill_sectors(SectorLabel first_label, MutableByteSpan data) {
 
 std::optional<SectorLabel> decode_sector(ByteSpan sector_data) {
   const uint64_t seed = load_word(sector_data, 0);
-  FastRandom stream(seed);
-  const SectorLabel label{.volume_key = stream.generate_word() ^ load_word(sector_data, 1),
-                          .sector = stream.generate_word() ^ load_word(sector_data, 2),
-                          .value = stream.generate_word() ^ load_word(sector_data, 3)};
-  if (seed != hash_label(label)) return std::nullopt;
-  uint64_t difference = 0;
-#pragma GCC unroll 6
-  for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
-    difference |= stream.generate_word() ^ load_word(sector_data, index);
+  if (const auto label = decode_words(sector_data, PatternVersion::kTable, get_table(), seed)) {
+    return label;
   }
-  return difference == 0 ? std::optional(label) : std::nullopt;
+  return decode_words(sector_data, PatternVersion::kStream, generate_stream(seed), 0);
 }
 
 }  // namespace pairstore

@@ -1,7 +1,7 @@
 // Self-describing, incompressible sector contents.
 //
-// A sector is 64 words. Word 0 is a hash of the pattern's version and of the label, and seeds the
-// pseudorandom stream that fills the other words. The label is XORed into words 1 to 3.
+// A sector is 64 words. Word 0 is a hash of the pattern's version and of the label. Each other
+// word is that hash plus a pseudorandom constant. The label is XORed into words 1 to 3.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +22,8 @@ struct SectorLabel {
 // Fills data, a whole number of sectors, with first_label and the following sector numbers.
 void fill_sectors(SectorLabel first_label, MutableByteSpan data);
 
-// Returns nullopt unless every byte of sector_data is as fill_sectors() wrote it.
+// Returns nullopt unless every byte of sector_data is as fill_sectors() wrote it, in this
+// release or an earlier one.
 std::optional<SectorLabel> decode_sector(ByteSpan sector_data);
 
 }  // namespace pairstore

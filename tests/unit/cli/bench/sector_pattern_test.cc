@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/types.h"
+#include "cli/bench/fast_random.h"
 
 namespace pairstore {
 namespace {
@@ -25,6 +26,19 @@ TEST(SectorPatternTest, RejectsZeroesAndEveryBitFlip) {
     damaged[bit / 8] ^= std::byte{1} << (bit % 8);
     EXPECT_FALSE(decode_sector(damaged)) << "bit " << bit;
   }
+}
+
+TEST(SectorPatternTest, DecodesTheSectorsOfEarlierReleases) {
+  constexpr uint64_t kSeed = 0x49de95eb0c5fcc1a;  // What they wrote for this label.
+  constexpr SectorLabel kLabel{7, 100, 3};
+  std::array<uint64_t, kSectorSize / sizeof(uint64_t)> words{kSeed, kLabel.volume_key,
+                                                             kLabel.sector, kLabel.value};
+  FastRandom stream(kSeed);
+  for (uint64_t& word : std::span(words).subspan(1)) word ^= stream.generate_word();
+  ASSERT_EQ(words[4], 0x9d2c7e4768021b51);
+  EXPECT_EQ(decode_sector(view_struct_bytes(words)), kLabel);
+  words.back() ^= 1U;
+  EXPECT_FALSE(decode_sector(view_struct_bytes(words)));
 }
 
 TEST(SectorPatternTest, NoWordRepeatsAcrossSectorsOrValues) {
