@@ -13,6 +13,10 @@ constexpr Duration kReadErrorRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 // Reconstruction costs several reads, which a smaller gain is not worth.
 constexpr Duration kMinLatencyGain = std::chrono::milliseconds(1);
+// On saturated disks many reads are late, and each reconstruction delays the others. So late reads
+// of disks that still answer add at most 3% to the reads, after a burst of 256.
+constexpr uint32_t kDirectReadsPerHedgeRead = 32;
+constexpr uint32_t kMaxHedgeCredit = 256 * kDirectReadsPerHedgeRead;
 
 struct LocatedRead {
   const SegmentPointer* segment;
@@ -59,20 +63,27 @@ Duration BlockReader::Run::get_quorum_value(ColumnSet columns, Metric metric) co
   return values[segment->data_column_count - 1];
 }
 
-ColumnSet BlockReader::Run::get_responsive_columns() const {
-  const ColumnSet valid_columns = segment->select_columns([this](size_t index) {
+ColumnSet BlockReader::Run::get_valid_columns() const {
+  return segment->select_columns([this](size_t index) {
     return segment->columns[index].valid_row_count >= get_end_row() &&
            segment->disks[index]->is_usable();
   });
-  const Duration timeout =
-      std::max(kMinReadTimeout, get_quorum_value(valid_columns, &LatencyEstimator::get_timeout));
+}
+
+Duration BlockReader::Run::get_timeout(ColumnSet valid_columns) const {
+  return std::max(kMinReadTimeout, get_quorum_value(valid_columns, &LatencyEstimator::get_timeout));
+}
+
+ColumnSet BlockReader::Run::get_responsive_columns(Duration (DiskQueue::*get_delay)() const) const {
+  const ColumnSet valid_columns = get_valid_columns();
+  const Duration timeout = get_timeout(valid_columns);
   return valid_columns & segment->select_columns([&](size_t index) {
-    return segment->disks[index]->queue.get_read_age() < timeout;
+    return std::invoke(get_delay, segment->disks[index]->queue) < timeout;
   });
 }
 
 ColumnSet BlockReader::Run::get_source_columns() const {
-  const ColumnSet columns = get_responsive_columns();
+  const ColumnSet columns = get_responsive_columns(&DiskQueue::get_read_silence);
   if (columns.count() <= segment->data_column_count) return columns;
   const Duration max_latency =
       (kSlownessFactor * get_quorum_value(columns, &LatencyEstimator::get_mean)) + kMinLatencyGain;
@@ -83,12 +94,18 @@ ColumnSet BlockReader::Run::get_source_columns() const {
 
 bool BlockReader::Run::should_avoid_disk() const {
   const Disk& disk = *segment->disks[column];
-  if (disk.is_usable() && disk.queue.get_read_age() < kMinReadTimeout &&
+  if (disk.is_usable() && disk.queue.get_read_silence() < kMinReadTimeout &&
       disk.queue.get_read_latency().get_mean() <= kMinLatencyGain) {
     return false;
   }
   const ColumnSet sources = get_source_columns();
   return !sources[column] && sources.count() >= segment->data_column_count;
+}
+
+bool BlockReader::Run::is_late() const {
+  const Duration age = tick_count * kTickInterval;
+  return age >= kMinReadTimeout && age >= get_timeout(get_valid_columns()) &&
+         get_source_columns().reset(column).count() >= segment->data_column_count;
 }
 
 bool BlockReader::Run::is_correct(uint32_t row, ByteSpan cell) const {
@@ -127,6 +144,7 @@ BlockReader::BlockReader(Clock& clock, const SegmentMap& segments, Recovery reco
       segments_(segments),
       recovery_(recovery),
       should_cancel_waiting_reads_(std::move(should_cancel_waiting_reads)),
+      hedge_credit_(kMaxHedgeCredit),
       deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
@@ -196,6 +214,7 @@ void BlockReader::start_run(Run new_run) {
     run.reconstruction = reconstruct_run(run_id, run);
     if (!is_readable || !disk.queue.is_read_sample_due()) return;
   }
+  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
   disk.queue.read(
       run.segment->get_disk_offset(run.column, run.first_row), run.cells.size() * kBlockSize,
       [this, run_id](const Result<ByteSpan>& result) { handle_direct_read(run_id, result); });
@@ -225,13 +244,21 @@ void BlockReader::hedge_lagging_runs() {
     RunSlot& slot = runs_.get_slot(index);
     if (!slot.run || slot.run->reconstruction) continue;
     Run& run = *slot.run;
-    if (run.should_avoid_disk()) {
+    ++run.tick_count;
+    if (run.should_avoid_disk() || try_charge_late_run(run)) {
       record_probe("stripes.hedged_read");
       run.reconstruction = reconstruct_run({&slot, slot.finished_count}, run);
     } else if (!hedge_timer_->is_pending()) {
       hedge_timer_->start(kTickInterval);
     }
   }
+}
+
+bool BlockReader::try_charge_late_run(const Run& run) {
+  const uint32_t cost = (run.segment->column_count - 1) * kDirectReadsPerHedgeRead;
+  if (hedge_credit_ < cost || !run.is_late()) return false;
+  hedge_credit_ -= cost;
+  return true;
 }
 
 Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
@@ -244,7 +271,7 @@ Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
   Status status;
   while (!run.fill_from_rows(rows)) {
     if (recovery_ == Recovery::kFailFast &&
-        (rows.get_pending_columns() & run.get_responsive_columns()).none()) {
+        (rows.get_pending_columns() & run.get_responsive_columns(&DiskQueue::get_read_age)).none()) {
       status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
                           segment.id);
       break;

@@ -45,6 +45,7 @@ class BlockReader {
     bool is_damaged = false;  // The disk returned wrong data or a media error.
     bool has_io_error = false;
     uint32_t reconstructed_cell_count = 0;
+    uint32_t tick_count = 0;  // Its age, in calls of hedge_lagging_runs().
     std::optional<Task<>> reconstruction;
 
     [[nodiscard]] uint32_t get_end_row() const {
@@ -53,13 +54,19 @@ class BlockReader {
     // Returns the lowest value of metric that enough of columns have to reconstruct a row, or zero.
     template <typename Metric>
     [[nodiscard]] Duration get_quorum_value(ColumnSet columns, Metric metric) const;
-    // Returns the valid columns on usable disks, except where a read has timed out.
-    [[nodiscard]] ColumnSet get_responsive_columns() const;
-    // Returns the responsive columns, without those that are much slower than the others if the
-    // others suffice.
+    // Returns the valid columns on usable disks.
+    [[nodiscard]] ColumnSet get_valid_columns() const;
+    // Returns the time after which a read of this row is unusually late.
+    [[nodiscard]] Duration get_timeout(ColumnSet valid_columns) const;
+    // Returns the valid columns on whose disks get_delay is below the timeout.
+    [[nodiscard]] ColumnSet get_responsive_columns(Duration (DiskQueue::*get_delay)() const) const;
+    // Returns the valid columns on disks that are not silent, without those that are much slower
+    // than the others if the others suffice.
     [[nodiscard]] ColumnSet get_source_columns() const;
     // True if reconstruction is likely to be faster than reading the run's own column.
     [[nodiscard]] bool should_avoid_disk() const;
+    // True if the run's own read has timed out, and the other columns can replace it.
+    [[nodiscard]] bool is_late() const;
     [[nodiscard]] bool is_correct(uint32_t row, ByteSpan cell) const;
     // The fill functions copy the correct cells to their destinations, and return true once all
     // destinations are filled.
@@ -87,6 +94,8 @@ class BlockReader {
   void start_run(Run new_run);
   void handle_direct_read(RunId run_id, const Result<ByteSpan>& result);
   void hedge_lagging_runs();
+  // Takes the cost of the reconstruction from hedge_credit_ if run is late.
+  bool try_charge_late_run(const Run& run);
   Task<> reconstruct_run(RunId run_id, Run& run);
   void repair_run(const Run& run, RowBuffer& rows);
   void finish_run(RunId run_id, const Status& status);
@@ -97,6 +106,7 @@ class BlockReader {
   Recovery recovery_;
   std::function<bool()> should_cancel_waiting_reads_;  // See StoreEnvironment.
   uint64_t damaged_run_count_ = 0;
+  uint32_t hedge_credit_;  // Each direct read adds 1.
   SlotPool<Request> requests_;
   SlotPool<RunSlot> runs_;
   size_t pending_repair_count_ = 0;

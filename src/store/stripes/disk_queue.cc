@@ -49,7 +49,10 @@ void DiskQueue::finish_read(OutstandingRead& slot, Result<ByteSpan> result) {
   OutstandingRead read = std::move(slot);
   outstanding_reads_.release_slot(slot);
   const Duration latency = record_completion(read.start, result.has_value());
-  if (result) read_latency_.add_sample(latency);
+  if (result) {
+    read_latency_.add_sample(latency);
+    last_read_busy_time_ = busy_time_;
+  }
   next_read_sample_time_ =
       read.start.time + latency + std::min(kSlownessFactor * latency, kMaxReadSampleInterval);
   outstanding_read_bytes_ -= read.length;

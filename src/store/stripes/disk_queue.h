@@ -65,6 +65,11 @@ class DiskQueue {
   [[nodiscard]] const LatencyEstimator& get_read_latency() const { return read_latency_; }
   // Returns the age of the oldest outstanding read, or zero.
   [[nodiscard]] Duration get_read_age() const;
+  // Returns for how long reads have been outstanding without the success of any. Unlike their age,
+  // it stays short on a saturated disk.
+  [[nodiscard]] Duration get_read_silence() const {
+    return std::min(get_read_age(), busy_time_ - last_read_busy_time_);
+  }
   // True if a read should measure a disk that reads avoid. Such reads leave it mostly idle.
   [[nodiscard]] bool is_read_sample_due() const;
   // Returns the time without any answer while operations were outstanding.
@@ -146,6 +151,7 @@ class DiskQueue {
   std::optional<Range> unreadable_range_;
   size_t pending_verification_count_ = 0;
   Duration busy_time_{};  // The sum of all ticks with outstanding operations.
+  Duration last_read_busy_time_{};  // busy_time_ at the last successful read.
   Duration inactivity_{};
   LatencyEstimator read_latency_{kMinReadTimeout};
   TimePoint next_read_sample_time_;

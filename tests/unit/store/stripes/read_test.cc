@@ -125,6 +125,57 @@ TEST_F(StripeReadTest, ReadsAreNotHedgedWhenAllShelvesAreSlow) {
   EXPECT_EQ(disks_.get_counters().read_bytes, 1500 * kBlockSize);
 }
 
+// Closed loops of single blocks, of which every late_interval-th read takes 200 ms longer.
+class LateReadTest : public SegmentArrayFixture {
+ protected:
+  static constexpr size_t kReadCount = 20'000;
+
+  void run_reads(size_t loop_count, size_t late_interval) {
+    commit_blocks(700);
+    initial_read_count_ = disks_.get_counters().read_count;
+    std::vector<Task<>> loops;
+    for (size_t index = 0; index < loop_count; ++index) loops.push_back(repeat_reads(late_interval));
+    for (Task<>& loop : loops) bed_.run_task(std::move(loop));
+  }
+
+  [[nodiscard]] uint64_t get_extra_read_count() const {
+    return disks_.get_counters().read_count - initial_read_count_ - kReadCount;
+  }
+
+  Duration longest_latency_{};
+
+ private:
+  Task<> repeat_reads(size_t late_interval) {
+    auto& added_latencies = disks_.get_options().added_latencies;
+    while (started_count_ < kReadCount) {
+      if (++started_count_ % late_interval == 0) {
+        for (const DiskAddress disk : disks_.list_disks()) added_latencies[disk] = milliseconds(200);
+      }
+      const TimePoint start_time = environment_.runtime.get_time();
+      const Task<Status> read =
+          read_blocks(std::vector(1, blocks_[started_count_ * 97 % blocks_.size()]));
+      added_latencies.clear();
+      const Status status = co_await read;
+      EXPECT_TRUE(status);
+      longest_latency_ = std::max(longest_latency_, environment_.runtime.get_time() - start_time);
+    }
+  }
+
+  uint64_t initial_read_count_ = 0;
+  size_t started_count_ = 0;
+};
+
+TEST_F(LateReadTest, RareLateReadIsHedgedWithoutTheOtherReadsOfItsDisk) {
+  run_reads(/*loop_count=*/16, /*late_interval=*/2000);
+  EXPECT_LT(longest_latency_, milliseconds(50));
+  EXPECT_LT(get_extra_read_count(), kReadCount / 100);
+}
+
+TEST_F(LateReadTest, FrequentLateReadsAddLessThan5PercentToTheLoad) {
+  run_reads(/*loop_count=*/256, /*late_interval=*/25);
+  EXPECT_LT(get_extra_read_count(), kReadCount / 20);
+}
+
 TEST_F(StripeReadTest, RolledBackShelfSuppliesIntactBlocksAsALastResort) {
   commit_blocks(700);
   disks_.set_shelf_available(1, false);
