@@ -55,6 +55,10 @@ void Checkpointer::handle_commit() {
   }
 }
 
+Duration Checkpointer::get_expected_duration() const {
+  return std::max(dependencies_.last_duration.value_or(Duration::zero()), get_running_time());
+}
+
 Duration Checkpointer::get_pacing_window() const {
   return add_journal_reserve(
       dependencies_.state.get_ring(),

@@ -35,8 +35,10 @@ class Checkpointer {
   void handle_commit();
   [[nodiscard]] CheckpointPriority& get_priority() { return priority_; }
 
-  // The duration that pacing must allow for: that of the last checkpoint, or of the running one if
-  // that is longer, with a margin that grows as the journal fills.
+  // That of the last checkpoint if it is known, or of the running one if that is longer.
+  [[nodiscard]] Duration get_expected_duration() const;
+  // The duration that pacing must allow for: the expected one, with a margin that grows as the
+  // journal fills.
   [[nodiscard]] Duration get_pacing_window() const;
   // Zero while none runs.
   [[nodiscard]] Duration get_running_time() const {

@@ -24,4 +24,22 @@ inline Duration add_journal_reserve(const JournalRing& ring, Duration checkpoint
       checkpoint_duration / (1 - reserve_share + (reserve_share * duration_ratio)));
 }
 
+// Returns the bytes per second that admit waiting_bytes of writes within the 15 s that hosts are
+// promised, or 0 if the checkpoints are too slow for that. It never exceeds their rate, so it uses
+// the reserve only while one is late. See journal/6202-a-minimum-rate-for-paced-writes.md.
+inline uint64_t get_min_admission_rate(const JournalRing& ring, uint64_t waiting_bytes,
+                                       uint64_t checkpoint_bytes, Duration checkpoint_duration) {
+  constexpr double kTargetSeconds = 10;
+  constexpr double kMaxSeconds = 15;
+  constexpr uint64_t kMinFreeDivisor = 48;  // The rest is for hosts without a backlog.
+  const auto bytes = static_cast<double>(waiting_bytes);
+  const double drain_seconds =
+      to_seconds(checkpoint_duration) * bytes / static_cast<double>(checkpoint_bytes);
+  if (drain_seconds > kMaxSeconds ||
+      ring.get_free_bytes() < ring.get_usable_bytes() / kMinFreeDivisor) {
+    return 0;
+  }
+  return static_cast<uint64_t>(bytes / std::max(drain_seconds, kTargetSeconds));
+}
+
 }  // namespace pairstore

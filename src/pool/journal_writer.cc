@@ -123,8 +123,7 @@ Status JournalWriter::append_record(RecordHeader header,
   header.epoch = epoch_;
   Status status = state_.apply_record(ring_.append_record(header, fill_payload, sector_checksums));
   if (header.type == RecordType::kCommand) append_command_result(status);
-  // Under backpressure, larger checkpoints spread their fixed costs over more writes.
-  const uint64_t size_limit = ring_.is_half_full() ? 2 * generation_size_ : generation_size_;
+  const uint64_t size_limit = ring_.is_half_full() ? get_max_generation_size() : generation_size_;
   if (get_generation_size(state_.get_generations().back(), ring_.get_head().offset) >= size_limit) {
     seal_generation();
   }

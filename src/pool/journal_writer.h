@@ -20,6 +20,8 @@ class JournalWriter {
 
   // The backlog that the next checkpoint removes, and at least that of one full generation.
   [[nodiscard]] uint64_t get_checkpoint_size() const;
+  // Under backpressure, larger checkpoints spread their fixed costs over more writes.
+  [[nodiscard]] uint64_t get_max_generation_size() const { return 2 * generation_size_; }
   // False if the command would end a generation early, and too many of those await a checkpoint.
   [[nodiscard]] bool has_generation_for(const proto::Command& command) const;
 

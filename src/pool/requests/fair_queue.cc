@@ -28,6 +28,7 @@ bool FairQueue::is_next(const QueuedRequest& request) const {
 
 void FairQueue::push_request(QueuedRequest request, const Attempt& attempt) {
   request.payload.retain();
+  payload_bytes_ += request.payload.size();
   Flow& flow = flows_[get_flow_key(request.context)];
   flow.requests.push_back(std::move(request));
   if (flow.requests.size() > 1) return;
@@ -78,6 +79,7 @@ std::vector<RequestContext> FairQueue::remove_requests(
       std::erase_if(entry.second->requests, [&](const QueuedRequest& request) {
         if (!is_removed(request)) return false;
         contexts.push_back(request.context);
+        payload_bytes_ -= request.payload.size();
         return true;
       });
       return entry.second->requests.empty() && flows_.erase(get_flow_key(contexts.back())) > 0;
@@ -125,6 +127,7 @@ void FairQueue::remove_first_request(Flow& flow) {
   const ClassState& started_class = *flow.class_state;
   const double work = flow.requests.front().weighted_work;
   const double finish_tag = flow.finish_tag;
+  payload_bytes_ -= flow.requests.front().payload.size();
   if (flow.requests.size() == 1) {
     flows_.erase(get_flow_key(flow.requests.front().context));
   } else {

@@ -54,6 +54,8 @@ class FairQueue {
 
   // Sleeping flows do not count.
   [[nodiscard]] bool is_empty() const { return flows_.size() == sleeping_.size(); }
+  // Of all waiting requests.
+  [[nodiscard]] uint64_t get_payload_bytes() const { return payload_bytes_; }
   // Returns the number of waiting requests in the request's flow.
   [[nodiscard]] size_t get_flow_length(const RequestContext& context) const;
   // True if the request would be first, provided that its flow is empty.
@@ -124,6 +126,7 @@ class FairQueue {
   absl::btree_map<std::pair<TimePoint, uint64_t>, Flow*> sleeping_;
   absl::flat_hash_set<FlowKey> retained_turns_;  // The flows whose last request got kRepeat.
   uint64_t insertion_count_ = 0;
+  uint64_t payload_bytes_ = 0;
 };
 
 }  // namespace pairstore

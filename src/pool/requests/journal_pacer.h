@@ -12,7 +12,9 @@ namespace pairstore {
 // falls as the journal fills, and meets the drain rate when one generation's space is left.
 class JournalPacer {
  public:
-  explicit JournalPacer(const Clock& clock) : clock_(clock) {}
+  // With follows_other_pacer, a record's wait for that one counts toward its cost here.
+  explicit JournalPacer(const Clock& clock, bool follows_other_pacer = false)
+      : clock_(clock), follows_other_pacer_(follows_other_pacer) {}
 
   // Returns nullopt if a record may be appended now, and otherwise a future time. A request that
   // overtakes the whole fair queue is within its fair share, and does not wait for the next
@@ -28,19 +30,25 @@ class JournalPacer {
     return limiter_->get_ready_time() - credit;
   }
 
-  // available_bytes is the space after the record, which must last for window.
-  void charge_record(uint64_t record_size, uint64_t available_bytes, Duration window) {
+  // available_bytes is the space after the record, which must last for window. That limit yields to
+  // min_bytes_per_second.
+  void charge_record(uint64_t record_size, uint64_t available_bytes, Duration window,
+                     uint64_t min_bytes_per_second = 0) {
     const double share =
         static_cast<double>(record_size) / static_cast<double>(available_bytes + record_size);
-    const Duration cost =
+    Duration cost =
         std::min(std::chrono::duration_cast<Duration>(std::max(window, kMinWindow) * share),
                  std::max(kMaxSmallCost, divide_by_rate(record_size, kMinBytesPerSecond)));
+    if (min_bytes_per_second > 0) {
+      cost = std::min(cost, divide_by_rate(record_size, min_bytes_per_second));
+    }
     if (cost > kMaxOvertakingLead &&
         record_size > get_record_size(CheckpointPriority::kMaxSmallRequestSize)) {
       large_request_cost_ = cost;
     }
+    const Duration credit = limiter_ && follows_other_pacer_ ? cost : Duration::zero();
     if (!limiter_) limiter_.emplace(kBurst);
-    limiter_->charge_cost(cost, clock_.get_wake_time());
+    limiter_->charge_cost(cost, clock_.get_wake_time() - credit);
   }
 
   void stop_pacing() { limiter_.reset(); }
@@ -63,6 +71,7 @@ class JournalPacer {
   static constexpr Duration kMaxOvertakingLead = std::chrono::milliseconds(25);
 
   const Clock& clock_;
+  bool follows_other_pacer_;
   std::optional<RateLimiter> limiter_;
   Duration large_request_cost_{};  // Of the last request that was large.
 };

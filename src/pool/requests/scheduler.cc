@@ -1,6 +1,7 @@
 #include "pool/requests/scheduler.h"
 
 #include "pool/checkpoint_backlog.h"
+#include "pool/journal_reserve.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -17,6 +18,9 @@ constexpr uint64_t kJournalWindowTaperSize = 4 * kMiB;
 constexpr uint64_t kMinStoreWindowSize = 4 * kMiB;
 // A read can wait indefinitely for the repair of its data, and must not hold a window that long.
 constexpr Duration kStoreWindowLifetime = std::chrono::seconds(4);
+// By then the running checkpoint shows whether the disks can drain the waiting writes in time.
+constexpr Duration kLongWait = std::chrono::seconds(5);
+constexpr Duration kResendPeriod = std::chrono::seconds(1);
 
 std::unexpected<Error> make_deferral_error(Duration delay) {
   return make_error(ErrorCode::kDeferred, "{}", delay / std::chrono::microseconds(1));
@@ -39,8 +43,9 @@ Scheduler::Scheduler(const Dependencies& dependencies)
       store_{.queue = FairQueue(std::bind_front(&Scheduler::classify_request, this)),
              .throughput_window = ThroughputWindow(kMinStoreWindowSize),
              .window_start_time = clock_.get_wake_time()},
+      creation_time_(clock_.get_time()),
       pacer_(clock_),
-      bulk_pacer_(clock_),
+      bulk_pacer_(clock_, /*follows_other_pacer=*/true),
       timer_(clock_.create_timer([this] { start_waiting_requests(); })) {}
 
 bool Scheduler::submit_request(const RequestContext& context, RequestPayload payload) {
@@ -298,15 +303,26 @@ AdmissionResult Scheduler::execute_request(const QueuedRequest& request, const R
       std::min(get_record_size(payload.size()), ring.get_head().offset - head_offset);
   charge_pacers(
       std::max(record_size, dependencies_.state.get_allocation_bytes() - allocation_bytes),
-      cost.is_bulk_write && context.stage == RequestStage::kInLatencyWindow);
+      cost.is_bulk_write && context.stage == RequestStage::kInLatencyWindow, get_min_rate(context));
   // A command can change a limit, end a move or reserve space.
   if (context.request.opcode == HostOpcode::kCommand) schedule_retry();
   return result;
 }
 
+// A request that arrives in an owner's first second may have waited for its predecessor.
+uint64_t Scheduler::get_min_rate(const RequestContext& context) const {
+  if (clock_.get_wake_time() - context.arrival_time < kLongWait &&
+      context.arrival_time - creation_time_ > kResendPeriod) {
+    return 0;
+  }
+  return get_min_admission_rate(dependencies_.state.get_ring(), journal_.queue.get_payload_bytes(),
+                                dependencies_.writer.get_max_generation_size(),
+                                dependencies_.checkpointer.get_expected_duration());
+}
+
 // Bulk writes beside a lighter volume level off at about a quarter of the journal, so that the rest
 // absorbs the bursts of other writes.
-void Scheduler::charge_pacers(uint64_t size_bytes, bool is_bulk) {
+void Scheduler::charge_pacers(uint64_t size_bytes, bool is_bulk, uint64_t min_bytes_per_second) {
   if (size_bytes == 0) return;
   const JournalRing& ring = dependencies_.state.get_ring();
   const uint64_t usable_bytes = ring.get_usable_bytes();
@@ -322,7 +338,7 @@ void Scheduler::charge_pacers(uint64_t size_bytes, bool is_bulk) {
         std::max(max_backlog - std::min(max_backlog, backlog_bytes), min_available_bytes);
     pacer.charge_record(size_bytes,
                         std::min(available_bytes, dependencies_.writer.get_available_bytes()),
-                        dependencies_.checkpointer.get_pacing_window());
+                        dependencies_.checkpointer.get_pacing_window(), min_bytes_per_second);
   };
   charge_pacer(pacer_, usable_bytes / 2, usable_bytes);
   if (is_bulk) charge_pacer(bulk_pacer_, get_min_paced_backlog(ring), usable_bytes / 3);

@@ -77,7 +77,9 @@ class Scheduler {
   std::optional<Attempt> check_journal(const QueuedRequest& request, bool is_overtaking,
                                        bool is_bulk);
   AdmissionResult execute_request(const QueuedRequest& request, const RequestCost& cost);
-  void charge_pacers(uint64_t size_bytes, bool is_bulk);
+  // Returns the bytes per second below which pacing must not fall after this request, or 0.
+  [[nodiscard]] uint64_t get_min_rate(const RequestContext& context) const;
+  void charge_pacers(uint64_t size_bytes, bool is_bulk, uint64_t min_bytes_per_second);
   void remove_from_windows(const RequestContext& context, const RequestCost& cost);
 
   void start_waiting_requests();
@@ -93,6 +95,7 @@ class Scheduler {
   Resource store_;
   std::map<VolumeId, VolumeLimit> limits_;
   VolumeLoads loads_;
+  TimePoint creation_time_;
   JournalPacer pacer_;
   JournalPacer bulk_pacer_;  // For the bulk writes of volumes with a lighter neighbour.
   bool is_paused_ = false;

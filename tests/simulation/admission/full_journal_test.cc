@@ -13,9 +13,9 @@ constexpr uint64_t kFullJournalSize = 32 * kMiB;
 constexpr uint64_t kWriterVolumeSize = 16 * kMiB;
 constexpr uint64_t kBacklogSize = 2 * kMiB;
 
-ClusterOptions make_full_journal_options() {
+ClusterOptions make_full_journal_options(uint64_t journal_size) {
   ClusterOptions options{.config = make_cluster_config(32 * kWriterVolumeSize)};
-  options.config.pairs[0].journal_size_bytes = kFullJournalSize;
+  options.config.pairs[0].journal_size_bytes = journal_size;
   return options;
 }
 
@@ -31,7 +31,8 @@ class FullJournalTest : public AdmissionFixture {
     Duration longest_latency{};
   };
 
-  FullJournalTest() : AdmissionFixture(make_full_journal_options()) {}
+  explicit FullJournalTest(uint64_t journal_size = kFullJournalSize)
+      : AdmissionFixture(make_full_journal_options(journal_size)) {}
 
   Writer& add_writer(size_t write_size) {
     const std::string name = fmt::format("writer{}", writers_.size());
@@ -72,6 +73,10 @@ class FullJournalTest : public AdmissionFixture {
     EXPECT_GT(small_.written_bytes, kMiB);
   }
 
+  [[nodiscard]] double get_longest_seconds() const {
+    return to_seconds(std::ranges::max(std::views::transform(writers_, &Writer::longest_latency)));
+  }
+
   std::deque<Writer> writers_;
   Writer& large_ = add_writer(kMaxTransferSize);
   Writer& small_ = add_writer(kBlockSize);
@@ -103,6 +108,30 @@ TEST_F(FullJournalTest, StreamsKeepMostOfTheDrainRateWhileTheyFreeSpaceForADatab
 TEST_F(FullJournalTest, LargeWriteGetsItsShareBesideBacklogsOfSmallWrites) {
   limit_checkpoints(128 * kKiB);
   expect_progress_beside(start_backlogs(/*volume_count=*/4, 16 * kKiB));
+}
+
+TEST_F(FullJournalTest, WritesThatTheDisksDrainIn8SecondsWaitLessThan12) {
+  limit_checkpoints(128 * kKiB);
+  for (size_t index = 0; index < 16; ++index) start_writes(add_writer(8 * kKiB), 16);
+  run_for(2min);
+  EXPECT_GT(get_journal_fill(), 0.7);
+  EXPECT_LT(get_longest_seconds(), 12);
+}
+
+class AbruptCapTest : public FullJournalTest {
+ protected:
+  AbruptCapTest() : FullJournalTest(128 * kMiB) {}
+};
+
+TEST_F(AbruptCapTest, StreamsBesideABusyDatabaseWaitLessThan15Seconds) {
+  start_writes(small_, /*queue_depth=*/1);
+  for (size_t index = 0; index < 8; ++index) start_writes(add_writer(kMaxTransferSize), 4);
+  ASSERT_TRUE(cluster_.poll_until([&] { return writers_.back().written_bytes > 12 * kMiB; }, 1min));
+  limit_checkpoints(512 * kKiB);
+  run_for(100s);
+  EXPECT_GT(get_journal_fill(), 0.5);
+  EXPECT_LT(get_longest_seconds(), 15);
+  EXPECT_LT(to_seconds(small_.longest_latency), 5);
 }
 
 TEST_F(FullJournalTest, LargeWriteThatLacksSpaceDelaysNoReadAndFollowsTheNextCheckpoint) {
