@@ -55,8 +55,7 @@ template <typename Metric>
 Duration BlockReader::Run::get_quorum_value(ColumnSet columns, Metric metric) const {
   absl::InlinedVector<Duration, kMaxColumnCount> values;
   for (size_t index = 0; index < segment->column_count; ++index) {
-    if (columns[index])
-      values.push_back(std::invoke(metric, segment->disks[index]->queue.get_read_latency()));
+    if (columns[index]) values.push_back(std::invoke(metric, segment->disks[index]->queue));
   }
   if (values.size() < segment->data_column_count) return {};
   std::ranges::sort(values);
@@ -71,7 +70,7 @@ ColumnSet BlockReader::Run::get_valid_columns() const {
 }
 
 Duration BlockReader::Run::get_timeout(ColumnSet valid_columns) const {
-  return std::max(kMinReadTimeout, get_quorum_value(valid_columns, &LatencyEstimator::get_timeout));
+  return std::max(kMinReadTimeout, get_quorum_value(valid_columns, &DiskQueue::get_read_timeout));
 }
 
 ColumnSet BlockReader::Run::get_responsive_columns(Duration (DiskQueue::*get_delay)() const) const {
@@ -86,16 +85,17 @@ ColumnSet BlockReader::Run::get_source_columns() const {
   const ColumnSet columns = get_responsive_columns(&DiskQueue::get_read_silence);
   if (columns.count() <= segment->data_column_count) return columns;
   const Duration max_latency =
-      (kSlownessFactor * get_quorum_value(columns, &LatencyEstimator::get_mean)) + kMinLatencyGain;
+      (kSlownessFactor * get_quorum_value(columns, &DiskQueue::get_typical_read_latency)) +
+      kMinLatencyGain;
   return columns & segment->select_columns([&](size_t index) {
-    return segment->disks[index]->queue.get_read_latency().get_mean() <= max_latency;
+    return segment->disks[index]->queue.get_typical_read_latency() <= max_latency;
   });
 }
 
 bool BlockReader::Run::should_avoid_disk() const {
   const Disk& disk = *segment->disks[column];
   if (disk.is_usable() && disk.queue.get_read_silence() < kMinReadTimeout &&
-      disk.queue.get_read_latency().get_mean() <= kMinLatencyGain) {
+      disk.queue.get_typical_read_latency() <= kMinLatencyGain) {
     return false;
   }
   const ColumnSet sources = get_source_columns();
@@ -271,7 +271,8 @@ Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
   Status status;
   while (!run.fill_from_rows(rows)) {
     if (recovery_ == Recovery::kFailFast &&
-        (rows.get_pending_columns() & run.get_responsive_columns(&DiskQueue::get_read_age)).none()) {
+        (rows.get_pending_columns() & run.get_responsive_columns(&DiskQueue::get_read_age))
+            .none()) {
       status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
                           segment.id);
       break;

@@ -62,7 +62,9 @@ class DiskQueue {
   // True while a read of verify_readable() fails: that of a repaired range, or that of an unrelated
   // block after any read error.
   [[nodiscard]] bool is_unreadable() const { return unreadable_range_.has_value(); }
-  [[nodiscard]] const LatencyEstimator& get_read_latency() const { return read_latency_; }
+  [[nodiscard]] Duration get_read_timeout() const { return read_latency_.get_timeout(); }
+  // A moving mean that one outlier cannot raise beyond kSlownessFactor times the others' mean.
+  [[nodiscard]] Duration get_typical_read_latency() const { return typical_read_latency_; }
   // Returns the age of the oldest outstanding read, or zero.
   [[nodiscard]] Duration get_read_age() const;
   // Returns for how long reads have been outstanding without the success of any. Unlike their age,
@@ -129,6 +131,7 @@ class DiskQueue {
   void retry_unreadable_range();
   void start_read(QueuedRead read);
   void finish_read(OutstandingRead& slot, Result<ByteSpan> result);
+  void record_read_latency(Duration latency);
   void start_queued_reads();
   void start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                    WriteSource source, Callback<Status> on_complete);
@@ -150,10 +153,11 @@ class DiskQueue {
   std::unique_ptr<Timer> verification_timer_;
   std::optional<Range> unreadable_range_;
   size_t pending_verification_count_ = 0;
-  Duration busy_time_{};  // The sum of all ticks with outstanding operations.
+  Duration busy_time_{};            // The sum of all ticks with outstanding operations.
   Duration last_read_busy_time_{};  // busy_time_ at the last successful read.
   Duration inactivity_{};
   LatencyEstimator read_latency_{kMinReadTimeout};
+  Duration typical_read_latency_{};
   TimePoint next_read_sample_time_;
   DecayingDuration max_latency_;
   DecayingDuration checkpoint_time_;
