@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options with their measurements, and what failed. Entries are not updated, so a later one can replace an earlier one.
 [The manual](../docs/README.md) describes the current product, and [bugs/](bugs) has the entries about single bugs.
+The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aad4, so those hashes do not resolve, and the rejected designs that only they held are gone.
 
 ## Where the time goes
 
@@ -57,6 +58,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [5303](5303-a-survivor-with-one-shelf.md) A survivor with one shelf
 - [5003](5003-an-empty-partner-rules-out-nothing.md) An empty partner rules out nothing
 - [5004](5004-the-write-path-and-what-is-left.md) The write path, and what is left
+- [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
+- [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 
 ## Ownership, detection and takeover
 
@@ -121,6 +124,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [0901](0901-idle-disks-are-not-fast-disks.md) An idle disk with a rate limit is not a fast disk
 - [1000](1000-suspended-writes-keep-their-turn.md) Suspended writes keep their turn
 - [1001](1001-neighbours-on-quiet-machines.md) Neighbours on quiet machines
+- [6100](6100-promoting-large-requests.md) Large requests beside thousands of small connections
 
 ## Store, checkpoints and space
 
@@ -277,6 +281,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [0391](0391-compatibility-with-0.1.0.md) Testing against release 0.1.0
 - [0560](0560-upgrade-decisions.md) What an upgrade may decide, and options that an older peer lacks
 - [4701](4701-stored-clusters-replace-three-releases.md) Stored clusters replace the programs of three releases
+- [6800](6800-code-for-earlier-programs.md) Which code for earlier programs was deleted
 
 ## Tests and independent checks
 
