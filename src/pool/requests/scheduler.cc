@@ -20,7 +20,6 @@ constexpr uint64_t kMinStoreWindowSize = 4 * kMiB;
 constexpr Duration kStoreWindowLifetime = std::chrono::seconds(4);
 // By then the running checkpoint shows whether the disks can drain the waiting writes in time.
 constexpr Duration kLongWait = std::chrono::seconds(5);
-constexpr Duration kResendPeriod = std::chrono::seconds(1);
 
 std::unexpected<Error> make_deferral_error(Duration delay) {
   return make_error(ErrorCode::kDeferred, "{}", delay / std::chrono::microseconds(1));
@@ -43,7 +42,6 @@ Scheduler::Scheduler(const Dependencies& dependencies)
       store_{.queue = FairQueue(std::bind_front(&Scheduler::classify_request, this)),
              .throughput_window = ThroughputWindow(kMinStoreWindowSize),
              .window_start_time = clock_.get_wake_time()},
-      creation_time_(clock_.get_time()),
       pacer_(clock_),
       bulk_pacer_(clock_, /*follows_other_pacer=*/true),
       timer_(clock_.create_timer([this] { start_waiting_requests(); })) {}
@@ -309,12 +307,8 @@ AdmissionResult Scheduler::execute_request(const QueuedRequest& request, const R
   return result;
 }
 
-// A request that arrives in an owner's first second may have waited for its predecessor.
 uint64_t Scheduler::get_min_rate(const RequestContext& context) const {
-  if (clock_.get_wake_time() - context.arrival_time < kLongWait &&
-      context.arrival_time - creation_time_ > kResendPeriod) {
-    return 0;
-  }
+  if (clock_.get_wake_time() - context.arrival_time < kLongWait) return 0;
   return get_min_admission_rate(dependencies_.state.get_ring(), journal_.queue.get_payload_bytes(),
                                 dependencies_.writer.get_max_generation_size(),
                                 dependencies_.checkpointer.get_expected_duration());

@@ -95,7 +95,6 @@ class Scheduler {
   Resource store_;
   std::map<VolumeId, VolumeLimit> limits_;
   VolumeLoads loads_;
-  TimePoint creation_time_;
   JournalPacer pacer_;
   JournalPacer bulk_pacer_;  // For the bulk writes of volumes with a lighter neighbour.
   bool is_paused_ = false;
