@@ -13,6 +13,8 @@ constexpr Duration kReadErrorRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 // Reconstruction costs several reads, which a smaller gain is not worth.
 constexpr Duration kMinLatencyGain = std::chrono::milliseconds(1);
+// A saturated shelf answers in batches.
+constexpr int kMaxSilencePerLatency = 8;
 // On saturated disks many reads are late, and each reconstruction delays the others. So late reads
 // of disks that still answer add at most 3% to the reads, after a burst of 256.
 constexpr uint32_t kDirectReadsPerHedgeRead = 32;
@@ -55,7 +57,8 @@ template <typename Metric>
 Duration BlockReader::Run::get_quorum_value(ColumnSet columns, Metric metric) const {
   absl::InlinedVector<Duration, kMaxColumnCount> values;
   for (size_t index = 0; index < segment->column_count; ++index) {
-    if (columns[index]) values.push_back(std::invoke(metric, segment->disks[index]->queue));
+    if (columns[index])
+      values.push_back(std::invoke(metric, segment->disks[index]->queue.get_read_latency()));
   }
   if (values.size() < segment->data_column_count) return {};
   std::ranges::sort(values);
@@ -70,32 +73,37 @@ ColumnSet BlockReader::Run::get_valid_columns() const {
 }
 
 Duration BlockReader::Run::get_timeout(ColumnSet valid_columns) const {
-  return std::max(kMinReadTimeout, get_quorum_value(valid_columns, &DiskQueue::get_read_timeout));
+  return std::max(kMinReadTimeout, get_quorum_value(valid_columns, &ReadLatencyMeter::get_timeout));
 }
 
-ColumnSet BlockReader::Run::get_responsive_columns(Duration (DiskQueue::*get_delay)() const) const {
+ColumnSet BlockReader::Run::get_responsive_columns() const {
   const ColumnSet valid_columns = get_valid_columns();
   const Duration timeout = get_timeout(valid_columns);
   return valid_columns & segment->select_columns([&](size_t index) {
-    return std::invoke(get_delay, segment->disks[index]->queue) < timeout;
+    return segment->disks[index]->queue.get_read_age() < timeout;
   });
 }
 
 ColumnSet BlockReader::Run::get_source_columns() const {
-  const ColumnSet columns = get_responsive_columns(&DiskQueue::get_read_silence);
+  ColumnSet columns = get_valid_columns();
+  const Duration max_silence = std::max(
+      get_timeout(columns),
+      kMaxSilencePerLatency * get_quorum_value(columns, &ReadLatencyMeter::get_upper_mean));
+  columns &= segment->select_columns(
+      [&](size_t index) { return segment->disks[index]->queue.get_read_silence() < max_silence; });
   if (columns.count() <= segment->data_column_count) return columns;
   const Duration max_latency =
-      (kSlownessFactor * get_quorum_value(columns, &DiskQueue::get_typical_read_latency)) +
+      (kSlownessFactor * get_quorum_value(columns, &ReadLatencyMeter::get_upper_mean)) +
       kMinLatencyGain;
   return columns & segment->select_columns([&](size_t index) {
-    return segment->disks[index]->queue.get_typical_read_latency() <= max_latency;
+    return segment->disks[index]->queue.get_read_latency().get_lower_mean() <= max_latency;
   });
 }
 
 bool BlockReader::Run::should_avoid_disk() const {
   const Disk& disk = *segment->disks[column];
   if (disk.is_usable() && disk.queue.get_read_silence() < kMinReadTimeout &&
-      disk.queue.get_typical_read_latency() <= kMinLatencyGain) {
+      disk.queue.get_read_latency().get_lower_mean() <= kMinLatencyGain) {
     return false;
   }
   const ColumnSet sources = get_source_columns();
@@ -271,8 +279,7 @@ Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
   Status status;
   while (!run.fill_from_rows(rows)) {
     if (recovery_ == Recovery::kFailFast &&
-        (rows.get_pending_columns() & run.get_responsive_columns(&DiskQueue::get_read_age))
-            .none()) {
+        (rows.get_pending_columns() & run.get_responsive_columns()).none()) {
       status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
                           segment.id);
       break;

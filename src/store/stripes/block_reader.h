@@ -58,8 +58,8 @@ class BlockReader {
     [[nodiscard]] ColumnSet get_valid_columns() const;
     // Returns the time after which a read of this row is unusually late.
     [[nodiscard]] Duration get_timeout(ColumnSet valid_columns) const;
-    // Returns the valid columns on whose disks get_delay is below the timeout.
-    [[nodiscard]] ColumnSet get_responsive_columns(Duration (DiskQueue::*get_delay)() const) const;
+    // Returns the valid columns, except where a read has timed out.
+    [[nodiscard]] ColumnSet get_responsive_columns() const;
     // Returns the valid columns on disks that are not silent, without those that are much slower
     // than the others if the others suffice.
     [[nodiscard]] ColumnSet get_source_columns() const;

@@ -49,7 +49,10 @@ void DiskQueue::finish_read(OutstandingRead& slot, Result<ByteSpan> result) {
   OutstandingRead read = std::move(slot);
   outstanding_reads_.release_slot(slot);
   const Duration latency = record_completion(read.start, result.has_value());
-  if (result) record_read_latency(latency);
+  if (result) {
+    read_latency_.add_sample(latency);
+    last_read_busy_time_ = busy_time_;
+  }
   next_read_sample_time_ =
       read.start.time + latency + std::min(kSlownessFactor * latency, kMaxReadSampleInterval);
   outstanding_read_bytes_ -= read.length;
@@ -58,15 +61,6 @@ void DiskQueue::finish_read(OutstandingRead& slot, Result<ByteSpan> result) {
   start_queued_reads();
   if (!result && result.error().code == ErrorCode::kIoError) handle_read_error(read.offset);
   read.on_complete(std::move(result));
-}
-
-void DiskQueue::record_read_latency(Duration latency) {
-  constexpr int kSamplesPerMean = 8;
-  read_latency_.add_sample(latency);
-  const Duration max_sample = (kSlownessFactor * typical_read_latency_) + kTickInterval;
-  typical_read_latency_ +=
-      (std::min(latency, max_sample) - typical_read_latency_) / kSamplesPerMean;
-  last_read_busy_time_ = busy_time_;
 }
 
 // A block in the other half of the disk tells a bad sector from a disk that fails every read.

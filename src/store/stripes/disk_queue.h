@@ -7,9 +7,9 @@
 
 #include "base/slot_pool.h"
 #include "runtime/clock.h"
-#include "runtime/latency_estimator.h"
 #include "shelf/disk_array.h"
 #include "store/stripes/decaying_duration.h"
+#include "store/stripes/read_latency_meter.h"
 
 namespace pairstore::stripes {
 
@@ -62,9 +62,7 @@ class DiskQueue {
   // True while a read of verify_readable() fails: that of a repaired range, or that of an unrelated
   // block after any read error.
   [[nodiscard]] bool is_unreadable() const { return unreadable_range_.has_value(); }
-  [[nodiscard]] Duration get_read_timeout() const { return read_latency_.get_timeout(); }
-  // A moving mean that one outlier cannot raise beyond kSlownessFactor times the others' mean.
-  [[nodiscard]] Duration get_typical_read_latency() const { return typical_read_latency_; }
+  [[nodiscard]] const ReadLatencyMeter& get_read_latency() const { return read_latency_; }
   // Returns the age of the oldest outstanding read, or zero.
   [[nodiscard]] Duration get_read_age() const;
   // Returns for how long reads have been outstanding without the success of any. Unlike their age,
@@ -131,7 +129,6 @@ class DiskQueue {
   void retry_unreadable_range();
   void start_read(QueuedRead read);
   void finish_read(OutstandingRead& slot, Result<ByteSpan> result);
-  void record_read_latency(Duration latency);
   void start_queued_reads();
   void start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                    WriteSource source, Callback<Status> on_complete);
@@ -156,8 +153,7 @@ class DiskQueue {
   Duration busy_time_{};            // The sum of all ticks with outstanding operations.
   Duration last_read_busy_time_{};  // busy_time_ at the last successful read.
   Duration inactivity_{};
-  LatencyEstimator read_latency_{kMinReadTimeout};
-  Duration typical_read_latency_{};
+  ReadLatencyMeter read_latency_{kMinReadTimeout};
   TimePoint next_read_sample_time_;
   DecayingDuration max_latency_;
   DecayingDuration checkpoint_time_;

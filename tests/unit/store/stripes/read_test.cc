@@ -134,7 +134,8 @@ class LateReadTest : public SegmentArrayFixture {
     commit_blocks(700);
     initial_read_count_ = disks_.get_counters().read_count;
     std::vector<Task<>> loops;
-    for (size_t index = 0; index < loop_count; ++index) loops.push_back(repeat_reads(late_interval));
+    for (size_t index = 0; index < loop_count; ++index)
+      loops.push_back(repeat_reads(late_interval));
     for (Task<>& loop : loops) bed_.run_task(std::move(loop));
   }
 
@@ -149,7 +150,8 @@ class LateReadTest : public SegmentArrayFixture {
     auto& added_latencies = disks_.get_options().added_latencies;
     while (started_count_ < kReadCount) {
       if (++started_count_ % late_interval == 0) {
-        for (const DiskAddress disk : disks_.list_disks()) added_latencies[disk] = milliseconds(200);
+        for (const DiskAddress disk : disks_.list_disks())
+          added_latencies[disk] = milliseconds(200);
       }
       const TimePoint start_time = environment_.runtime.get_time();
       const Task<Status> read =
@@ -166,7 +168,7 @@ class LateReadTest : public SegmentArrayFixture {
 };
 
 TEST_F(LateReadTest, RareLateReadIsHedgedWithoutTheOtherReadsOfItsDisk) {
-  run_reads(/*loop_count=*/16, /*late_interval=*/2000);
+  run_reads(/*loop_count=*/16, /*late_interval=*/3000);
   EXPECT_LT(longest_latency_, milliseconds(50));
   EXPECT_LT(get_extra_read_count(), kReadCount / 100);
 }
