@@ -1,4 +1,4 @@
-# Known issue: shows in some runs.
+# Extended: it takes over a minute.
 """Hosts see a storage failure as a short pause.
 
 All shelves are capped abruptly, at 512 KiB/s for each pool, under closed loops: eight streams with
