@@ -50,7 +50,7 @@ void DiskQueue::finish_read(OutstandingRead& slot, Result<ByteSpan> result) {
   outstanding_reads_.release_slot(slot);
   const Duration latency = record_completion(read.start, result.has_value());
   if (result) {
-    read_latency_.add_sample(latency);
+    read_latency_.add_sample(latency, read.start.time + latency);
     last_read_busy_time_ = busy_time_;
   }
   next_read_sample_time_ =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/latency_estimator.h"
 
@@ -12,8 +13,11 @@ class ReadLatencyMeter {
  public:
   explicit ReadLatencyMeter(Duration min_timeout) : estimator_(min_timeout) {}
 
-  void add_sample(Duration latency) {
-    long_mean_ += (std::min(latency, 2 * get_timeout()) - long_mean_) / kSamplesPerLongMean;
+  void add_sample(Duration latency, TimePoint now) {
+    // Under a light load, both means are equal.
+    const Duration interval =
+        std::clamp(now - std::exchange(sample_time_, now), kLongPeriod / 128, kLongPeriod / 8);
+    long_mean_ += (std::min(latency, 2 * get_timeout()) - long_mean_) / (kLongPeriod / interval);
     estimator_.add_sample(latency);
   }
 
@@ -26,10 +30,11 @@ class ReadLatencyMeter {
   }
 
  private:
-  static constexpr int kSamplesPerLongMean = 128;
+  static constexpr Duration kLongPeriod = std::chrono::milliseconds(128);
 
   LatencyEstimator estimator_;
   Duration long_mean_{};
+  TimePoint sample_time_;
 };
 
 }  // namespace pairstore::stripes
