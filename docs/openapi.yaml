@@ -1373,6 +1373,9 @@ components:
         from: {type: string, description: A pair. The request fails if the volumes are in another.}
         to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
         max_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        ignore_host_paths:
+          type: boolean
+          description: The cutover waits at most 30 s for the paths of NVMe and iSCSI hosts.
     Move:
       type: object
       additionalProperties: false
@@ -1389,6 +1392,10 @@ components:
         copied_bytes: {type: integer, format: int64, minimum: 0}
         total_bytes: {type: integer, format: int64, minimum: 0}
         write_limit_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        awaited_hosts:
+          type: array
+          items: {type: string}
+          description: Up to 20 hosts without a path to the destination, for which the cutover waits
         cutover_ms: {type: number}
         cancel_reason: {type: string}
         warning: {type: string, description: 'Only from the request that begins the move'}

@@ -260,6 +260,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [5501](5501-moves-are-copied-by-the-controller.md) The source's controller copies a move's data
 - [5502](5502-change-log-for-replication.md) A change log in memory replaces the comparison of recovery points
 - [5503](5503-replication-state-and-next-steps.md) State of replication, and next steps
+- [6500](6500-moves-under-nvme-and-iscsi-hosts.md) Moves under NVMe and iSCSI hosts
 
 ## Monitoring and operation
 

@@ -26,15 +26,16 @@ struct ControllerConfig {
   std::string directory;  // Holds the file "journal".
   std::optional<Address> metrics_address;
   std::optional<Address> watchdog_metrics_address;
-  Address nvme_address;   // For NVMe/TCP hosts. Optional.
-  Address iscsi_address;  // For iSCSI hosts. Optional.
+  Address nvme_address;       // For NVMe/TCP hosts. Optional.
+  Address iscsi_address;      // For iSCSI hosts. Optional.
+  std::string resolved_host;  // Of address. Only a running controller sets it, for its own pair.
 
   [[nodiscard]] bool has_nvme_target() const { return nvme_address.port != 0; }
   [[nodiscard]] bool has_iscsi_target() const { return iscsi_address.port != 0; }
   // Returns what hosts are told for nvme_address or iscsi_address, which may be a wildcard.
   [[nodiscard]] Address get_announced_address(Address portal) const {
     if (!portal.host.empty() && portal.host.find_first_not_of("0.:") == std::string::npos) {
-      portal.host = address.host;
+      portal.host = resolved_host.empty() ? address.host : resolved_host;
     }
     return portal;
   }

@@ -9,18 +9,41 @@ namespace {
 
 static_assert(kMaxMappedVolumeCount == kMaxVolumeCount);
 
+MappedVolume add_target_identity(MappedVolume volume, const proto::TargetIdentity& identity) {
+  volume.port_group_offset = static_cast<uint16_t>(identity.port_group_offset());
+  if (!identity.has_subsystem()) return volume;
+  volume.subsystem = SubsystemName::from_message(identity.subsystem());
+  volume.namespace_id = identity.namespace_id();
+  volume.has_nguid = identity.has_nguid();
+  return volume;
+}
+
+MappedVolume describe_standby_mapping(const AccessControl& access,
+                                      const proto::StandbyMapping& standby) {
+  return add_target_identity(
+      {.name = standby.volume_name(),
+       .uuid = Uuid::from_bytes(standby.volume_uuid()).value_or(Uuid()),
+       .size_bytes = standby.size_bytes(),
+       .has_nguid = access.has_nguid(standby.volume_id()),
+       .is_read_only = standby.is_read_only(),
+       .lun = standby.has_lun() ? std::optional<uint16_t>(standby.lun()) : std::nullopt,
+       .standby_phase = standby.phase()},
+      standby.target_identity());
+}
+
 MappedVolume describe_mapping(const AccessControl& access, CredentialId id, const Volume& volume) {
   const bool is_refused = !access.check_stock_request(id, volume.id(), /*is_write=*/false);
   const bool is_read_only =
       !access.check_mapping(id, volume.id(), /*is_write=*/true) ||
       (!is_refused && !access.check_stock_request(id, volume.id(), /*is_write=*/true));
-  return {.name = volume.name(),
-          .uuid = Uuid::from_bytes(volume.uuid()).value_or(Uuid()),
-          .size_bytes = volume.size_bytes(),
-          .has_nguid = access.has_nguid(volume.id()),
-          .is_read_only = is_read_only,
-          .is_refused = is_refused,
-          .lun = access.find_lun(id, volume.id())};
+  return add_target_identity({.name = volume.name(),
+                              .uuid = Uuid::from_bytes(volume.uuid()).value_or(Uuid()),
+                              .size_bytes = volume.size_bytes(),
+                              .has_nguid = access.has_nguid(volume.id()),
+                              .is_read_only = is_read_only,
+                              .is_refused = is_refused,
+                              .lun = access.find_lun(id, volume.id())},
+                             access.get_target_identity(volume.id()));
 }
 
 MappedVolumes collect_mapped_volumes(const AccessControl& access, const proto::HostRecord& record) {
@@ -29,6 +52,9 @@ MappedVolumes collect_mapped_volumes(const AccessControl& access, const proto::H
   const CredentialId id = record.credential_id();
   for (const Volume& volume : access.select_mapped_volumes(id, "")) {
     volumes.emplace_hint(volumes.end(), volume.id(), describe_mapping(access, id, volume));
+  }
+  for (const auto& [volume_id, standby] : access.get_standby_mappings(record.name())) {
+    volumes.emplace(volume_id, describe_standby_mapping(access, standby));
   }
   return volumes;
 }
@@ -118,6 +144,27 @@ std::shared_ptr<const AccessView> update_access_view(const PoolState& state,
     }
   }
   return view;
+}
+
+MovedSubsystems list_moved_subsystems(const PoolState& state) {
+  const AccessControl& access = state.get_access();
+  MovedSubsystems subsystems;
+  const auto add_subsystem = [&](const std::string& host_name,
+                                 const proto::TargetIdentity& identity) {
+    const std::string& nqn = access.get_hosts().find_by_name(host_name)->nqn();
+    if (nqn.empty() || !identity.has_subsystem()) return;
+    subsystems[nqn].insert(SubsystemName::from_message(identity.subsystem()));
+  };
+  for (const auto& [volume_id, identity] : access.get_target_identities()) {
+    const proto::VolumeAccess volume = access.describe_volume(volume_id);
+    for (const auto& mapping : volume.mappings()) add_subsystem(mapping.host_name(), identity);
+  }
+  for (const auto& [host_name, mappings] : access.get_standby_mappings()) {
+    for (const auto& [volume_id, standby] : mappings) {
+      add_subsystem(host_name, standby.target_identity());
+    }
+  }
+  return subsystems;
 }
 
 }  // namespace pairstore

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/types.h"
@@ -16,6 +17,18 @@ class PoolState;
 
 inline constexpr size_t kMaxMappedVolumeCount = 16384;
 
+// See proto::SubsystemName.
+struct SubsystemName {
+  static SubsystemName from_message(const proto::SubsystemName& message) {
+    return {message.pool_name(), Uuid::from_bytes(message.target_uuid()).value_or(Uuid())};
+  }
+
+  std::string pool_name;
+  Uuid target_uuid;
+
+  auto operator<=>(const SubsystemName&) const = default;
+};
+
 // A volume as one host sees it.
 struct MappedVolume {
   std::string name;
@@ -26,7 +39,14 @@ struct MappedVolume {
   bool is_read_only = false;
   bool is_refused = false;
   std::optional<uint16_t> lun;
+  // Present while the volume moves, and another pool serves it or is about to.
+  std::optional<proto::StandbyMapping::Phase> standby_phase;
+  // See proto::TargetIdentity. Without a subsystem, the volume ID determines the NSID.
+  std::optional<SubsystemName> subsystem;
+  uint32_t namespace_id = 0;
+  uint16_t port_group_offset = 0;
 
+  [[nodiscard]] bool is_standby() const { return standby_phase.has_value(); }
   bool operator==(const MappedVolume&) const = default;
 };
 
@@ -57,5 +77,9 @@ struct AccessView {
 // previous is null, or an earlier view of state. Returns it if nothing has changed.
 std::shared_ptr<const AccessView> update_access_view(const PoolState& state,
                                                      std::shared_ptr<const AccessView> previous);
+
+// By the NQN of a host: the subsystems of its volumes that have a TargetIdentity.
+using MovedSubsystems = std::map<std::string, std::set<SubsystemName>>;
+MovedSubsystems list_moved_subsystems(const PoolState& state);
 
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "config/principal.h"
@@ -77,6 +78,11 @@ class FrontEnd {
   // Executes a request that the partner has relayed, and calls on_complete from the event loop.
   // Returns false instead if the request's host has no SCSI session in this front end.
   virtual bool try_clear_task_sets(const TaskSetRequest& /*request*/, Callback<> /*on_complete*/) {
+    return false;
+  }
+  // True if the host would switch to this controller for each of these standby mappings.
+  [[nodiscard]] virtual bool has_standby_paths(CredentialId /*credential_id*/,
+                                               const std::set<VolumeId>& /*volume_ids*/) const {
     return false;
   }
   // True if a session of this front end holds a RESERVE(6) of the volume.

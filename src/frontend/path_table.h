@@ -85,6 +85,13 @@ class PathTable {
   // process has seen one, and it was that of boot_id.
   [[nodiscard]] uint64_t find_logout_id(CredentialId credential_id, std::string_view protocol,
                                         uint64_t boot_id) const;
+  // True if the stock host has a path of that protocol to the partner, and it is not being probed.
+  [[nodiscard]] bool has_usable_partner_path(std::string_view protocol,
+                                             CredentialId credential_id) const {
+    const auto entry = clients_.find(ClientKey{protocol, credential_id, 0});
+    return entry != clients_.end() && entry->second.paths.reaches_partner &&
+           !entry->second.is_partner_path_probing;
+  }
   // True if any host reaches the partner.
   [[nodiscard]] bool is_partner_reached() const;
   // True if hosts need this controller, and none of them reaches it directly.

@@ -90,6 +90,9 @@ class PoolPort {
   // Returns the UUID from which the target names of a pool of this pair are formed, once this
   // controller has read that pool's mailbox.
   [[nodiscard]] virtual std::optional<Uuid> find_target_uuid(size_t pool_index) const = 0;
+  // See MovedSubsystems. Also for any pool of this pair.
+  [[nodiscard]] virtual std::set<SubsystemName> list_moved_subsystems(
+      size_t pool_index, const std::string& host_nqn) const = 0;
 
   // Returns the volume's allocated size at the last checkpoint, if this controller serves the pool.
   [[nodiscard]] virtual std::optional<uint64_t> find_used_bytes(VolumeId volume_id) const = 0;

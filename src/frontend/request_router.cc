@@ -146,6 +146,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, size_t contr
       paths_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         publish_target_uuid();
+        publish_moved_subsystems();
         update_stall();
         update_isolation();
         update_paths();
@@ -251,6 +252,37 @@ void RequestRouter::publish_target_uuid() {
   is_target_uuid_stored_ = !record.target_uuid().empty();
 }
 
+void RequestRouter::publish_moved_subsystems() {
+  if (state_ == nullptr) return;
+  const uint64_t version = state_->get_access().get_view_versions().get_version();
+  if (std::exchange(published_view_version_, version) == version) return;
+  targets_.set_moved_subsystems(pool_.pool_index, pairstore::list_moved_subsystems(*state_));
+}
+
+void RequestRouter::add_move_paths(uint64_t move_id, proto::MovePaths& paths) const {
+  const Uuid uuid = get_target_uuid(pool_, callbacks_.get_record());
+  paths.mutable_source_target()->mutable_subsystem()->set_target_uuid(uuid.to_bytes());
+  const AccessControl& access = state_->get_access();
+  for (const auto& [host_name, mappings] : access.get_standby_mappings()) {
+    std::set<VolumeId> volume_ids;
+    for (const auto& [volume_id, standby] : mappings) {
+      if (standby.move_id() == move_id) volume_ids.insert(volume_id);
+    }
+    if (volume_ids.empty()) continue;
+    paths.set_has_standby_mappings(true);
+    const CredentialId credential_id = access.get_hosts().find_by_name(host_name)->credential_id();
+    for (const FrontEnd* front_end : front_ends_) {
+      if (!front_end->has_standby_paths(credential_id, volume_ids)) continue;
+      const ProtocolTraits traits = front_end->get_traits();
+      proto::MovePaths::Host& host = *paths.add_hosts();
+      host.set_name(host_name);
+      host.set_instance_name(std::string(traits.instance_name));
+      host.set_is_redundant(callbacks_.find_partner_status() == nullptr ||
+                            paths_.has_usable_partner_path(traits.name, credential_id));
+    }
+  }
+}
+
 std::unique_ptr<RequestChannel> RequestRouter::open_channel(
     const Principal& principal, HostKind host_kind, RequestChannel::ReplyCallback on_reply) {
   return std::make_unique<Channel>(*this, principal, host_kind, std::move(on_reply));
@@ -273,6 +305,7 @@ void RequestRouter::set_pool_state(const PoolState* state) {
   if (state != nullptr) publish_target_uuid();
   if (std::exchange(state_, state) == state) return;
   access_view_.reset();
+  published_view_version_.reset();
   if (state != nullptr) {
     delivered_event_count_ = state->get_access().get_persistent_reservations().get_event_count();
   }
@@ -350,6 +383,7 @@ void RequestRouter::start_serving(PoolServer& server,
   server_ = &server;
   server.set_unit_reservation_query(std::bind_front(&RequestRouter::is_unit_reserved, this));
   server.set_copy_job_executor(callbacks_.execute_copy_job);
+  server.set_move_path_query(std::bind_front(&RequestRouter::add_move_paths, this));
   publish_target_uuid();
   for (FrontEnd* front_end : front_ends_) front_end->handle_serving_start(announcement);
 }

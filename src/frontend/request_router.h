@@ -64,6 +64,10 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   [[nodiscard]] std::optional<Uuid> find_target_uuid(size_t pool_index) const override {
     return targets_.find_uuid(pool_index);
   }
+  [[nodiscard]] std::set<SubsystemName> list_moved_subsystems(
+      size_t pool_index, const std::string& host_nqn) const override {
+    return targets_.list_moved_subsystems(pool_index, host_nqn);
+  }
   [[nodiscard]] std::optional<uint64_t> find_used_bytes(VolumeId volume_id) const override {
     return is_serving() ? std::optional(server_->get_volume_used_bytes(volume_id)) : std::nullopt;
   }
@@ -110,6 +114,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
 
   [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const;
   void publish_target_uuid();
+  void publish_moved_subsystems();
+  // See MovePathQuery.
+  void add_move_paths(uint64_t move_id, proto::MovePaths& paths) const;
   // True if this thread has not run for so long that the owner may have dropped its mirror.
   [[nodiscard]] bool is_tick_overdue() const;
   void update_stall();
@@ -139,6 +146,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   const PoolState* state_ = nullptr;
   std::shared_ptr<const AccessView> access_view_;
   uint64_t access_view_version_ = 0;
+  std::optional<uint64_t> published_view_version_;
   uint64_t delivered_event_count_ = 0;
   DeliveryReports delivery_reports_;
   PathTable paths_;

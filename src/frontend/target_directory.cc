@@ -20,4 +20,17 @@ std::optional<Uuid> TargetDirectory::find_uuid(size_t pool_index) const {
   return entry == uuids_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+void TargetDirectory::set_moved_subsystems(size_t pool_index, MovedSubsystems subsystems) {
+  const std::scoped_lock lock(mutex_);
+  moved_subsystems_[pool_index].swap(subsystems);
+}
+
+std::set<SubsystemName> TargetDirectory::list_moved_subsystems(size_t pool_index,
+                                                               const std::string& host_nqn) const {
+  const std::scoped_lock lock(mutex_);
+  const auto pool = moved_subsystems_.find(pool_index);
+  if (pool == moved_subsystems_.end() || !pool->second.contains(host_nqn)) return {};
+  return pool->second.at(host_nqn);
+}
+
 }  // namespace pairstore

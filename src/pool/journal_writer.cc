@@ -53,6 +53,7 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
       {needs_paged_moves(host_command.move()), Feature::kPagedMoves, "paged moves"},
       {host_command.request_digest() != 0, Feature::kRequestDigests, "request digests"},
       {needs_safe_reverts(host_command.move()), Feature::kSafeReverts, "moves of version 4"},
+      {needs_standby_mappings(host_command.move()), Feature::kStandbyMappings, "standby mappings"},
       {command.has_applied_comparison(), Feature::kRetryRecords, "applied comparisons"},
       {command.has_delivered_replies(), Feature::kRetryRecords, "delivered replies"},
       {access.confirm_partner_path().boot_id() != 0, Feature::kStrictFences,

@@ -66,6 +66,7 @@ class PoolServer {
     persistent_reservations_.set_unit_reservation_query(std::move(is_unit_reserved));
   }
 
+  void set_move_path_query(MovePathQuery query) { move_queries_.set_path_query(std::move(query)); }
   void set_copy_job_executor(CopyJobExecutor executor) {
     move_queries_.set_copy_job_executor(std::move(executor));
   }

@@ -69,6 +69,7 @@ enum class Feature : uint8_t {
   kSafeReverts = 4,
   kPagedAccess = 4,
   kManualGiveback = 4,
+  kStandbyMappings = 5,  // Moves under NVMe and iSCSI hosts.
 };
 
 constexpr FeatureLevel get_required_level(Feature feature) { return std::to_underlying(feature); }

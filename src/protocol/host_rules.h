@@ -135,8 +135,12 @@ inline constexpr const char* kStockInstanceName = "nvme";
 // The same for iSCSI, so that the sessions of a host's two protocols do not fence each other.
 inline constexpr const char* kIscsiInstanceName = "/iscsi";
 
+// Starts the same for each NVMe subsystem that another pool has created.
+inline constexpr std::string_view kSubsystemInstancePrefix = "/nvme/";
+
 inline bool is_stock_instance_name(std::string_view name) {
-  return name == kStockInstanceName || name == kIscsiInstanceName;
+  return name == kStockInstanceName || name == kIscsiInstanceName ||
+         name.starts_with(kSubsystemInstancePrefix);
 }
 
 inline std::unexpected<Error> make_duplicate_write_error(ErrorCode code,
@@ -151,17 +155,14 @@ inline std::unexpected<Error> make_duplicate_write_error(ErrorCode code,
       volume_name, host_name);
 }
 
-// Refuses to move a volume of a stock host that is connected, or else may be reconnecting.
-inline std::unexpected<Error> make_pinned_host_error(std::string_view volume_name,
-                                                     std::string_view host_name,
-                                                     bool is_connected) {
+// Refuses a move under a stock host, because a pool or the manager lacks standby mappings.
+inline std::unexpected<Error> make_pinned_host_error(std::string_view host_name) {
   return make_error(
       ErrorCode::kReservationConflict,
-      "host '{1}' {2} over NVMe or iSCSI, which cannot follow a move; disconnect it with "
-      "'nvme disconnect' or an iSCSI logout, or use 'pairstore volume unmap {0} {1}'",
-      volume_name, host_name,
-      is_connected ? fmt::format("has '{}' attached", volume_name)
-                   : fmt::format("may be reconnecting to '{}'", volume_name));
+      "host '{0}' uses a volume over NVMe or iSCSI, or may be reconnecting, and cannot follow the "
+      "move until the managers and both pairs are upgraded; upgrade them, disconnect it with 'nvme "
+      "disconnect' or an iSCSI logout, or use 'pairstore volume unmap VOLUME {0}'",
+      host_name);
 }
 
 inline std::unexpected<Error> make_missing_host_error(std::string_view name) {

@@ -39,6 +39,12 @@ inline bool needs_safe_reverts(const proto::MoveCommand& command) {
          command.has_abandon_import() || command.put_image().extends_access();
 }
 
+inline bool needs_standby_mappings(const proto::MoveCommand& command) {
+  return command.serves_stock_hosts() || command.begin_export().ignores_host_paths() ||
+         command.has_announce_import() || command.has_withdraw_import() ||
+         command.has_release_paths();
+}
+
 // For a MoveCommand, a MoveExport or an Import.
 template <typename Message>
 bool has_safe_revert(const Message& message) {

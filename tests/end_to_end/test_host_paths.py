@@ -8,6 +8,7 @@ import pytest
 from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS
 from harness.gateway import Gateway
 from harness.host_paths import POOL, get_path_states, wait_for_path_states
+from harness.moves import wait_for_awaited_host, wait_for_end_of_moves
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
 from harness.waiting import wait_until
 
@@ -103,13 +104,13 @@ def test_volume_moves_only_after_its_host_has_disconnected_both_paths(cluster):
     initiator = create_initiator(cluster, "db1")
     paths = [initiator.connect_path(controller) for controller in CONTROLLERS]
     wait_for_path_states(cluster, db1=[LIVE, LIVE])
-    move = ("volume", "move", "db1", "--to", "pair0-b")
     paths[0].disconnect()
     wait_for_path_states(cluster, db1=[DOWN, LIVE])
-    assert "NVMe" in cluster.run(*move, expected_status=1).stderr
+    cluster.run("volume", "move", "db1", "--to", "pair0-b", "--no-wait")
+    wait_for_awaited_host(cluster, "db1")
     paths[1].disconnect()
     wait_for_path_states(cluster)
-    wait_until(lambda: cluster.run(*move, expected_status=None).returncode == 0, "the volume moves")
+    wait_for_end_of_moves(cluster, "db1", "pair0-b-pool0")
 
 
 def test_host_that_has_reached_only_the_partner_blocks_a_move_until_it_disconnects(cluster):
@@ -118,14 +119,17 @@ def test_host_that_has_reached_only_the_partner_blocks_a_move_until_it_disconnec
     initiator = create_initiator(cluster, "db1")
     path = initiator.connect_path("pair0-b")
     wait_for_path_states(cluster, db1=[DOWN, LIVE], other=[LIVE, DOWN])
-    move = ("volume", "move", "db1", "--to", "pair0-b")
-    assert "'db1'" in cluster.run(*move, expected_status=1).stderr
+    move = ("volume", "move", "db1", "--to", "pair0-b", "--no-wait")
+    cluster.run(*move)
+    wait_for_awaited_host(cluster, "db1")
+    cluster.run("move", "cancel", "db1")
     path.drop_connections()
     wait_for_path_states(cluster, other=[LIVE, DOWN])
-    assert "may be reconnecting" in cluster.run(*move, expected_status=1).stderr
+    cluster.run(*move)
+    wait_for_awaited_host(cluster, "db1")
 
     initiator.connect_path("pair0-b").disconnect()
-    wait_until(lambda: cluster.run(*move, expected_status=None).returncode == 0, "the volume moves")
+    wait_for_end_of_moves(cluster, "db1", "pair0-b-pool0")
     assert other_path.write_sector(get_namespace_id(cluster, "other"), b"a") == SUCCESS
 
 

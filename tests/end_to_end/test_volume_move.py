@@ -9,6 +9,7 @@ from harness.bench_process import BenchProcess
 from harness.cluster import Cluster, JsonObject
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.moves import wait_for_awaited_host, wait_for_end_of_moves
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
@@ -182,7 +183,7 @@ def test_move_does_not_separate_volumes_that_are_snapshotted_together(
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
-def test_move_is_refused_while_an_nvme_host_reconnects(
+def test_move_waits_while_an_nvme_host_reconnects(
     cluster: Cluster, has_takeover: bool
 ) -> None:
     host = NvmeInitiator(cluster, "db1", cluster.create_volume("data"))
@@ -192,16 +193,13 @@ def test_move_is_refused_while_an_nvme_host_reconnects(
     path.drop_connections()
     if has_takeover:
         cluster.run("takeover", "pair0-a")
-    for command in ("volume move data --to pair1", "pair drain pair0"):
-        assert "NVMe" in cluster.run(*command.split(), expected_status=1).stderr
+    cluster.run("volume", "move", "data", "--to", "pair1-a", "--no-wait")
+    wait_for_awaited_host(cluster, "db1")
 
     path = host.connect_path("pair0-b" if has_takeover else "pair0-a")
     assert path.write_sector(namespace_id, b"2") == SUCCESS
     path.disconnect()
-    wait_until(
-        lambda: cluster.run("pair", "drain", "pair0", expected_status=None).returncode == 0,
-        "the orderly shutdown permits the move",
-    )
+    wait_for_end_of_moves(cluster, "data", "pair1-a-pool0")
 
 
 def test_cancelled_move_frees_the_destination(

@@ -14,6 +14,17 @@ def list_moves(cluster: Cluster) -> list[JsonObject]:
     return list(cluster.run_json("move", "list")["moves"])
 
 
+def wait_for_awaited_host(cluster: Cluster, host: str) -> None:
+    """Wait until the only move is ready for its cutover, but for a path of host."""
+    wait_until(lambda: [move["awaited_hosts"] for move in list_moves(cluster)] == [[host]],
+               f"the move waits for {host}")
+
+
+def wait_for_end_of_moves(cluster: Cluster, volume: str, expected_pool: str) -> None:
+    wait_until(lambda: not list_moves(cluster), "the move ends")
+    assert cluster.run_json("volume", "show", volume)["pool"] == expected_pool
+
+
 def limit_checkpoints(cluster: Cluster, pair: str, rate: str) -> None:
     shelves = [f"{pair}-shelf{index}" for index in range(3)]
 

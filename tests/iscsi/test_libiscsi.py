@@ -19,6 +19,7 @@ from harness.hosts import read_audit_records
 from harness.iscsi_clients import (BUSY, GOOD, RESERVATION_CONFLICT, SECTOR_SIZE, IscsiHost,
                                    MultipathDevice, Session, make_block_cdb)
 from harness.journal_loss import roll_back_to_checkpoint
+from harness.moves import wait_for_awaited_host, wait_for_end_of_moves
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE, VerifyingWriter
 
@@ -237,12 +238,13 @@ def test_paths_veto_a_takeover_and_pin_the_volume_until_the_logout(cluster, host
     wait_for_path_to_owner(cluster)
     [pool] = cluster.get_pools("pair0-a")
     assert "'db1'" in pool["handover_veto"]
-    move = ["volume", "move", "data", "--to", "pair0-b-pool0"]
-    assert "iSCSI" in cluster.run(*move, expected_status=1).stderr
+    cluster.run("volume", "move", "data", "--to", "pair0-b-pool0", "--no-wait")
+    wait_for_awaited_host(cluster, "db1")
+    assert "waiting for a path from host db1 to pool pair0-b" in cluster.run("move", "list").stdout
     assert session.write(b"m" * SECTOR_SIZE).status == GOOD
     session.log_out()
     wait_for_path_states(cluster)
-    wait_until(lambda: cluster.run(*move, expected_status=None).returncode == 0, "it moves")
+    wait_for_end_of_moves(cluster, "data", "pair0-b-pool0")
     assert MultipathDevice(host, "data").pread(SECTOR_SIZE, 0) == b"m" * SECTOR_SIZE
 
 

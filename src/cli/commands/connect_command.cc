@@ -24,6 +24,7 @@ struct ConnectArguments {
 
 // Keeps the load of all hosts on the managers low.
 constexpr int kScansPerPoolListing = 10;
+constexpr Duration kDestinationCheckInterval = std::chrono::seconds(1);
 // For --once. Linux can fail an iSCSI login by a race between two of its requests.
 constexpr int kMaxConnectAttemptCount = 3;
 
@@ -40,7 +41,7 @@ Task<> connect_pool(PoolConnector& connector, ConnectReport& report) {
   };
   const Status scanned = co_await connector.scan_volumes();
   if (!scanned) add_error("cannot list the volumes", scanned.error());
-  if (connector.get_volumes().empty()) co_return;
+  if (connector.get_volumes().is_empty()) co_return;
 
   std::vector<Status> results;
   for (int attempt = 0; attempt < kMaxConnectAttemptCount; ++attempt) {
@@ -51,7 +52,7 @@ Task<> connect_pool(PoolConnector& connector, ConnectReport& report) {
     if (results[index]) continue;
     add_error("no path to " + pool.get_pair().controllers[index].name, results[index].error());
   }
-  for (const proto::VolumeInfo& volume : connector.get_volumes()) {
+  for (const proto::VolumeInfo& volume : connector.get_volumes().get_volumes()) {
     report.volumes.push_back({{"volume", volume.name()},
                               {"pool", pool.get_pool().name},
                               {"path_count", std::ranges::count_if(results, &Status::has_value)},
@@ -75,6 +76,19 @@ Task<Status> connect_pools_once(std::list<PoolConnector>& connectors, bool is_js
   co_return combine_errors(report.errors);
 }
 
+bool has_connector(const std::list<PoolConnector>& connectors, const std::string& pool_name) {
+  return std::ranges::any_of(connectors, [&pool_name](const PoolConnector& connector) {
+    return connector.get_pool().get_pool().name == pool_name;
+  });
+}
+
+bool has_unlisted_destination(const std::list<PoolConnector>& connectors) {
+  return std::ranges::any_of(connectors, [&connectors](const PoolConnector& connector) {
+    return !std::ranges::all_of(connector.get_volumes().list_destination_pools(),
+                                std::bind_front(has_connector, std::cref(connectors)));
+  });
+}
+
 // Adds the pools that the host file lacks. Without a manager, that file is the only source.
 Task<Status> add_unlisted_pools(UringRuntime& runtime, const ClusterConfig& cluster,
                                 const std::optional<NvmeIdentity>& identity,
@@ -82,11 +96,9 @@ Task<Status> add_unlisted_pools(UringRuntime& runtime, const ClusterConfig& clus
   const auto pools = co_await list_pools_with_manager(runtime, cluster);
   if (!pools) co_return forward_error(pools);
   for (const PoolLocator& pool : *pools) {
-    const auto is_for_pool = [&pool](const PoolConnector& connector) {
-      return connector.get_pool().get_pool().name == pool.get_pool().name;
-    };
-    if (std::ranges::none_of(connectors, is_for_pool))
-      connectors.emplace_back(runtime, pool, identity);
+    if (!has_connector(connectors, pool.get_pool().name)) {
+      connectors.emplace_back(runtime, pool, identity, connectors);
+    }
   }
   co_return Status();
 }
@@ -104,9 +116,13 @@ Task<> run_connectors(UringRuntime& runtime, const ClusterConfig& cluster,
   while (true) {
     const Status status = co_await add_unlisted_pools(runtime, cluster, identity, connectors);
     start_new_connectors();
-    co_await sleep_for(
-        runtime,
-        scan_interval * (status || !status.error().is_retryable() ? kScansPerPoolListing : 1));
+    const TimePoint deadline =
+        runtime.get_time() +
+        scan_interval * (status || !status.error().is_retryable() ? kScansPerPoolListing : 1);
+    for (bool is_due = false; !is_due;) {
+      co_await sleep_for(runtime, std::min(scan_interval, kDestinationCheckInterval));
+      is_due = runtime.get_time() >= deadline || has_unlisted_destination(connectors);
+    }
   }
 }
 
@@ -146,7 +162,7 @@ Status connect_host(const ClusterConfig& cluster, const ConnectArguments& argume
   if (!runtime) return forward_error(runtime);
   std::list<PoolConnector> connectors;
   for (const PoolLocator& pool : list_pools(cluster)) {
-    connectors.emplace_back(**runtime, pool, nvme_identity);
+    connectors.emplace_back(**runtime, pool, nvme_identity, connectors);
   }
   if (arguments.is_once) {
     std::ignore =

@@ -25,6 +25,7 @@ struct MoveArguments {
   uint64_t max_bytes_per_second = 0;
   bool includes_group = false;
   bool skips_wait = false;
+  bool ignores_host_paths = false;
   bool accepts_data_loss = false;
   bool is_destination_stopped = false;
   bool is_json = false;
@@ -48,6 +49,10 @@ std::string format_progress(const Json& move) {
                                  get_mebibytes(move, "total_bytes"));
   if (const double limit = get_mebibytes(move, "write_limit_bytes_per_second"); limit > 0) {
     text += fmt::format(", hosts limited to {:.0f} MiB/s", limit);
+  }
+  if (const Json hosts = move.value("awaited_hosts", Json::array()); !hosts.empty()) {
+    text += fmt::format(", waiting for a path from host {} to pool {}", format_names(hosts),
+                        move.at("destination").get<std::string>());
   }
   return text;
 }
@@ -82,6 +87,7 @@ Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
 
 Result<Json> request_move(const ApiCaller& api, const MoveArguments& arguments, Json body) {
   body["max_bytes_per_second"] = arguments.max_bytes_per_second;
+  if (arguments.ignores_host_paths) body["ignore_host_paths"] = true;
   const Result<Json> started = api.send_request("POST", "/v1/moves", std::move(body));
   if (!started) return started;
   if (started->contains("warning")) print_notice("warning: " + started->value("warning", ""));
@@ -206,6 +212,9 @@ void add_move_commands(Command& root) {
   for (Command command : {start, drain}) {
     command.add_bandwidth_option("--max-bandwidth", arguments->max_bytes_per_second,
                                  "Bytes per second for the bulk copy; 0 is unlimited");
+    command.add_flag(
+        "--ignore-host-paths", arguments->ignores_host_paths,
+        "Switch after 30 s although an NVMe or iSCSI host lacks a path, and gets errors");
   }
 
   const Command move = root.add_subcommand("move", "List and cancel the moves of `volume move`");

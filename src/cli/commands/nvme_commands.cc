@@ -70,6 +70,16 @@ Task<Status> list_subsystems(std::shared_ptr<NvmeArguments> arguments, Runtime& 
   co_return print_subsystems(views, arguments->is_json);
 }
 
+// The result has the volume.
+Task<Result<proto::QueryResult>> query_volume(Runtime& runtime, PoolLocator pool,
+                                              std::string name) {
+  proto::Query query;
+  query.set_volume_name(name);
+  const auto contents = co_await send_pool_query(runtime, pool, query, kNamespaceQueryTimeout);
+  if (contents && contents->volumes().empty()) co_return make_missing_volume_error(name);
+  co_return contents;
+}
+
 Task<Result<VolumeDescription>> find_namespace(Runtime& runtime, const ClusterConfig& config,
                                                std::string name) {
   if (config.token.empty()) {
@@ -78,11 +88,8 @@ Task<Result<VolumeDescription>> find_namespace(Runtime& runtime, const ClusterCo
   }
   const Result<PoolLocator> pool = co_await locate_volume_with_manager(runtime, config, name);
   if (!pool) co_return forward_error(pool);
-  proto::Query query;
-  query.set_volume_name(name);
-  const auto contents = co_await send_pool_query(runtime, *pool, query, kNamespaceQueryTimeout);
+  const auto contents = co_await query_volume(runtime, *pool, name);
   if (!contents) co_return forward_error(contents);
-  if (contents->volumes().empty()) co_return make_missing_volume_error(name);
   VolumeDescription volume;
   volume.pool = *pool;
   volume.id = contents->volumes(0).id();
@@ -108,10 +115,17 @@ Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& 
   if (arguments->is_json) {
     const PoolView view = co_await fetch_pool_view(runtime, volume->pool, kDefaultStatusTimeout);
     if (Status status = check_identifiers_known(view); !status) co_return status;
+    const auto contents = co_await query_volume(runtime, volume->pool, arguments->volume_name);
+    if (!contents) co_return forward_error(contents);
+    const proto::TargetIdentity& moved = contents->volumes(0).target_identity();
     print_json({{"path", path},
                 {"uuid", uuid},
-                {"nqn", nvme::get_subsystem_nqn(volume->pool, view.record)},
-                {"nsid", nvme::get_namespace_id(volume->id, view.record.id_offset())}});
+                {"nqn", moved.has_subsystem() ? nvme::format_subsystem_nqn(
+                                                    SubsystemName::from_message(moved.subsystem()))
+                                              : nvme::get_subsystem_nqn(volume->pool, view.record)},
+                {"nsid", moved.has_subsystem()
+                             ? moved.namespace_id()
+                             : nvme::get_namespace_id(volume->id, view.record.id_offset())}});
   } else {
     fmt::print("{}\n", path);
   }

@@ -105,7 +105,11 @@ ClusterConfig resolve_target_addresses(ClusterConfig cluster, const NodeLocation
     for (const auto& [protocol, target_address] : {std::pair("NVMe", &controller.nvme_address),
                                                    std::pair("iSCSI", &controller.iscsi_address)}) {
       if (target_address->port == 0) continue;
-      if (const Result<Address> address = resolve_host_name(*target_address)) {
+      const Address announced = controller.get_announced_address(*target_address);
+      const Result<Address> address = resolve_host_name(announced);
+      if (address && announced.host != target_address->host) {
+        controller.resolved_host = address->host;  // The portal listens on a wildcard address.
+      } else if (address) {
         *target_address = *address;
       } else {
         Logger(node.name).log_error("{} discovery lacks the IP address of {} until a restart: {}",

@@ -1,5 +1,6 @@
 #include "frontend/iscsi/session.h"
 
+#include "base/test_hooks.h"
 #include "frontend/iscsi/command_pdu.h"
 #include "protocol/endpoints.h"
 
@@ -73,7 +74,12 @@ Session::~Session() {
 void Session::set_volumes(const SharedMappedVolumes& volumes) {
   if (std::exchange(volumes_, volumes) == volumes) return;
   connection_.set_volumes(volumes);
-  if (nexus_.set_volumes(*volumes)) request_scan();
+  const scsi::Nexus::UnitChanges changes = nexus_.set_volumes(*volumes);
+  if (changes.has_other_luns) request_scan();
+  // A write that the host has sent here earlier may have been retried in the move's source.
+  if (changes.has_activated_unit && !is_mutation_enabled("move-late-write")) {
+    host_.guard.begin_epoch();
+  }
 }
 
 // A unit attention reaches only a host that sends a command to one of its remaining LUNs.

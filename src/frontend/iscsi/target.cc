@@ -96,6 +96,17 @@ std::vector<HostPath> Target::list_paths() const {
   return paths;
 }
 
+bool Target::has_standby_paths(CredentialId credential_id,
+                               const std::set<VolumeId>& volume_ids) const {
+  const auto host = hosts_.find(credential_id);
+  if (host == hosts_.end() || !host->second.can_submit()) return false;
+  scsi::VolumeIds unusable_ids = volume_ids;
+  for (const Session* session : host->second.sessions) {
+    if (session->is_host_active()) session->get_nexus().remove_usable_volumes(unusable_ids);
+  }
+  return unusable_ids.empty();
+}
+
 void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement*/) {
   update_view();
   for (auto& [credential_id, host] : hosts_) {

@@ -27,6 +27,8 @@ class Target final : public FrontEnd {
     port_.handle_persistent_reservation_event(event);
   }
   bool try_clear_task_sets(const TaskSetRequest& request, Callback<> on_complete) override;
+  [[nodiscard]] bool has_standby_paths(CredentialId credential_id,
+                                       const std::set<VolumeId>& volume_ids) const override;
   [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const override {
     return port_.has_effective_holder(volume_id);
   }

@@ -12,6 +12,8 @@ constexpr size_t kPageSize = 4096;
 constexpr size_t kIdsPerPage = kPageSize / sizeof(uint32_t);
 constexpr size_t kDiscoveryRecordSize = 1024;
 constexpr uint32_t kAnaGroupId = 1;
+// Always inaccessible. A namespace changes its group at the cutover of a move.
+constexpr uint32_t kStandbyGroupId = 2;
 constexpr size_t kSmallLogSize = 512;
 constexpr const char* kFirmwareRevision = PAIRSTORE_VERSION_NUMBER;
 constexpr uint16_t kAtomicSectorCount = kMaxTransferSize / kSectorSize;  // One journal record.
@@ -57,8 +59,8 @@ void set_io_controller_fields(Page& page, uint32_t max_namespace_count) {
   // ANACAP: the three AnaStates. With bit 6, a fixed group ID, nvme-cli would print the ANA log's
   // NSIDs without reading them.
   page.set_field<uint8_t>(343, 0b111);
-  page.set_field<uint32_t>(344, kAnaGroupId);         // ANAGRPMAX
-  page.set_field<uint32_t>(348, 1);                   // NANAGRPID
+  page.set_field<uint32_t>(344, kStandbyGroupId);     // ANAGRPMAX
+  page.set_field<uint32_t>(348, 2);                   // NANAGRPID
   page.set_field<uint8_t>(512, 0x66);                 // SQES: 64 bytes.
   page.set_field<uint8_t>(513, 0x44);                 // CQES: 16 bytes.
   page.set_field<uint32_t>(516, kAllNamespaces - 1);  // NN: NSIDs are never reused.
@@ -94,11 +96,12 @@ Bytes encode_discovery_entry(const std::string& nqn, const Address& address, uin
 
 }  // namespace
 
-Bytes encode_controller(const Subsystem& subsystem, uint16_t controller_id, bool is_discovery,
+Bytes encode_controller(const SubsystemName& subsystem, uint16_t controller_id, bool is_discovery,
                         uint32_t max_namespace_count) {
-  const std::string nqn = is_discovery ? std::string(kDiscoveryNqn) : subsystem.get_nqn();
+  const std::string nqn =
+      is_discovery ? std::string(kDiscoveryNqn) : format_subsystem_nqn(subsystem);
   Page page;
-  page.set_text(4, 20, subsystem.get_uuid().to_text(), ' ');                    // SN
+  page.set_text(4, 20, subsystem.target_uuid.to_text(), ' ');                   // SN
   page.set_text(24, 40, "pairstore", ' ');                                      // MN
   page.set_text(64, 8, kFirmwareRevision, ' ');                                 // FR
   page.set_field<uint8_t>(77, std::countr_zero(kMaxTransferSize / kPageSize));  // MDTS
@@ -149,12 +152,12 @@ Bytes encode_namespace(const Namespace& volume, std::optional<uint64_t> used_byt
   // RESCAP: persistence, all types, IEKEY of NVMe 1.3. Unlike ONCS, it may change while connected.
   if (has_reservations) page.set_field<uint8_t>(31, 0xff);
   page.set_field<uint16_t>(38, kFusedSectorCount - 1);  // NACWU
-  page.set_field<uint8_t>(33, 0b1001);        // DLFEAT: deallocated sectors read as zeros.
-  page.set_field<uint32_t>(92, kAnaGroupId);  // ANAGRPID
-  page.set_field<uint8_t>(99, volume.is_read_only ? 1 : 0);      // NSATTR
-  if (volume.has_nguid) page.set_field<Uuid>(104, volume.uuid);  // NGUID
-  page.set_field<uint8_t>(130, std::countr_zero(kSectorSize));   // LBADS of format 0.
-  page.set_text(384, 256, volume.name, '\0');                    // Vendor specific.
+  page.set_field<uint8_t>(33, 0b1001);  // DLFEAT: deallocated sectors read as zeros.
+  page.set_field<uint32_t>(92, volume.is_standby() ? kStandbyGroupId : kAnaGroupId);  // ANAGRPID
+  page.set_field<uint8_t>(99, volume.is_read_only ? 1 : 0);                           // NSATTR
+  if (volume.has_nguid) page.set_field<Uuid>(104, volume.uuid);                       // NGUID
+  page.set_field<uint8_t>(130, std::countr_zero(kSectorSize));  // LBADS of format 0.
+  page.set_text(384, 256, volume.name, '\0');                   // Vendor specific.
   return page.take_bytes();
 }
 
@@ -229,46 +232,60 @@ Bytes encode_changed_namespaces(const std::set<uint32_t>& namespace_ids) {
 }
 
 Bytes encode_ana_log(const NamespaceMap& namespaces, size_t max_namespace_count, AnaState state,
-                     uint64_t change_count) {
-  constexpr size_t kIdsOffset = 48;
-  Page page(kIdsOffset + (std::max(namespaces.size(), max_namespace_count) * sizeof(uint32_t)));
+                     uint64_t change_count, bool has_ids) {
+  constexpr size_t kHeaderSize = 16;
+  constexpr size_t kGroupSize = 32;
+  std::map<uint32_t, std::vector<uint32_t>> ids_by_group{{kAnaGroupId, {}}};
+  for (const auto& [namespace_id, volume] : namespaces) {
+    auto& ids = ids_by_group[volume.is_standby() ? kStandbyGroupId : kAnaGroupId];
+    if (has_ids) ids.push_back(namespace_id);
+  }
+  Page page(kHeaderSize + (2 * kGroupSize) +
+            (std::max(namespaces.size(), max_namespace_count) * sizeof(uint32_t)));
   page.set_field<uint64_t>(0, change_count);
-  page.set_field<uint16_t>(8, 1);  // The number of groups.
-  page.set_field<uint32_t>(16, kAnaGroupId);
-  page.set_field<uint32_t>(20, static_cast<uint32_t>(namespaces.size()));
-  page.set_field<uint64_t>(24, change_count);
-  page.set_field<AnaState>(32, state);
-  page.set_ids(kIdsOffset, std::views::keys(namespaces));
+  page.set_field<uint16_t>(8, static_cast<uint16_t>(ids_by_group.size()));
+  size_t offset = kHeaderSize;
+  for (const auto& [group_id, ids] : ids_by_group) {
+    page.set_field<uint32_t>(offset, group_id);
+    page.set_field<uint32_t>(offset + 4, static_cast<uint32_t>(ids.size()));
+    page.set_field<uint64_t>(offset + 8, change_count);
+    page.set_field<AnaState>(offset + 16,
+                             group_id == kAnaGroupId ? state : AnaState::kInaccessible);
+    page.set_ids(offset + kGroupSize, ids);
+    offset += kGroupSize + (ids.size() * sizeof(uint32_t));
+  }
   return page.take_bytes();
 }
 
-// Counts the pools whose NQN is known, because entries are only added.
-uint64_t get_discovery_generation(const Subsystem& subsystem) {
-  const auto pool_indexes = std::views::iota(size_t{0}, subsystem.pool.get_pair().pools.size());
-  return std::ranges::count_if(pool_indexes, [&subsystem](size_t pool_index) {
-    return subsystem.port.find_target_uuid(pool_index).has_value();
-  });
+DiscoveredSubsystems list_discovered_subsystems(const Subsystem& subsystem,
+                                                const std::string& host_nqn) {
+  DiscoveredSubsystems subsystems;
+  PoolLocator pool = subsystem.pool;
+  for (pool.pool_index = 0; pool.pool_index < pool.get_pair().pools.size(); ++pool.pool_index) {
+    if (const std::optional<Uuid> uuid = subsystem.port.find_target_uuid(pool.pool_index)) {
+      subsystems.emplace(pool.pool_index, format_subsystem_nqn(pool, *uuid));
+    }
+    for (const auto& name : subsystem.port.list_moved_subsystems(pool.pool_index, host_nqn)) {
+      subsystems.emplace(pool.pool_index, format_subsystem_nqn(name));
+    }
+  }
+  return subsystems;
 }
 
-Bytes encode_discovery_log(const Subsystem& subsystem, bool requires_tls) {
-  PoolLocator pool = subsystem.pool;
-  const PairConfig& pair = pool.get_pair();
+Bytes encode_discovery_log(PoolLocator pool, const DiscoveredSubsystems& subsystems,
+                           uint64_t generation, bool requires_tls) {
   Bytes entries;
-  uint16_t port_id = 0;
-  uint16_t entry_count = 0;
-  for (pool.pool_index = 0; pool.pool_index < pair.pools.size(); ++pool.pool_index) {
-    const std::optional<Uuid> uuid = subsystem.port.find_target_uuid(pool.pool_index);
-    for (const Address& address : list_target_addresses(pool)) {
-      ++port_id;
-      if (!uuid) continue;
-      ++entry_count;
-      append_bytes(entries, encode_discovery_entry(format_subsystem_nqn(pool, *uuid), address,
-                                                   port_id, requires_tls));
+  for (const auto& [pool_index, nqn] : subsystems) {
+    pool.pool_index = pool_index;
+    const std::vector<Address> addresses = list_target_addresses(pool);
+    auto port_id = static_cast<uint16_t>(pool_index * addresses.size());
+    for (const Address& address : addresses) {
+      append_bytes(entries, encode_discovery_entry(nqn, address, ++port_id, requires_tls));
     }
   }
   Page header(kDiscoveryRecordSize);
-  header.set_field<uint64_t>(0, get_discovery_generation(subsystem));  // GENCTR
-  header.set_field<uint64_t>(8, entry_count);                          // NUMREC
+  header.set_field<uint64_t>(0, generation);                             // GENCTR
+  header.set_field<uint64_t>(8, entries.size() / kDiscoveryRecordSize);  // NUMREC
   Bytes log = header.take_bytes();
   append_bytes(log, entries);
   return log;

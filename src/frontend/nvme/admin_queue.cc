@@ -1,6 +1,6 @@
 #include "frontend/nvme/admin_queue.h"
 
-#include "frontend/nvme/admin_pages.h"
+#include "base/test_hooks.h"
 
 namespace pairstore::nvme {
 namespace {
@@ -10,6 +10,8 @@ constexpr uint64_t kCapabilities = 1ULL << 37U | 15U << 24U | 1U << 16U | (kMaxQ
 constexpr uint32_t kShutdownCompleteStatus = 2U << 2U;
 constexpr uint32_t kAnaGroupsOnlyFlag = 1U << 8U;
 constexpr uint32_t kRetainEventFlag = 1U << 15U;
+// From the last Identify of a namespace until a host is assumed to have added it.
+constexpr Duration kNamespaceScanDuration = std::chrono::seconds(1);
 
 // At each takeover, Linux reads an ANA log with room for this many NSIDs on every path, while its
 // I/O waits. kMaxMappedVolumeCount would make that 64 KiB.
@@ -27,6 +29,13 @@ Response access_temperature_threshold(const Command& command) {
   return {.result = selector == kUnderTemperatureSelector ? 0U : kWarningTemperatureKelvin};
 }
 
+// A rescan would freeze the device's queue during the cutover of a move.
+bool has_same_attributes(Namespace first, const Namespace& second) {
+  first.volume_id = second.volume_id;
+  first.standby_phase = second.standby_phase;
+  return first == second;
+}
+
 bool is_identify_namespace(const Command& command) {
   return command.opcode == Opcode::kIdentify &&
          static_cast<IdentifyType>(command.dword10) == IdentifyType::kNamespace;
@@ -38,6 +47,7 @@ void AdminQueue::handle_command(const Command& command) {
   if (command.opcode == Opcode::kAsyncEventRequest && is_enabled() && !event_command_id_) {
     event_command_id_ = command.id;
     unacknowledged_events_ = 0;
+    if (has_acknowledged(kAnaEvent)) unproven_ids_.clear();
     send_pending_event();
     return;
   }
@@ -100,22 +110,85 @@ void AdminQueue::report_unidentified_namespaces() {
   report_changed_namespaces(std::exchange(unidentified_ids_, {}));
 }
 
-bool AdminQueue::set_namespaces(const SharedMappedVolumes& volumes) {
-  if (max_namespace_count_ != 0 && volumes->size() > max_namespace_count_) return false;
-  if (std::exchange(volumes_, volumes) == volumes) return true;
+NamespaceMap AdminQueue::select_namespaces(const MappedVolumes& volumes) const {
   NamespaceMap namespaces;
-  for (const auto& [volume_id, volume] : *volumes) {
-    namespaces.emplace_hint(namespaces.end(), get_namespace_id(volume_id, subsystem_.id_offset),
-                            volume);
+  for (const auto& [volume_id, volume] : volumes) {
+    if (volume.subsystem ? volume.subsystem != options_.subsystem : !is_own_subsystem_) continue;
+    namespaces.emplace_hint(
+        namespaces.end(),
+        volume.subsystem ? volume.namespace_id : get_namespace_id(volume_id, subsystem_.id_offset),
+        Namespace{volume, volume_id});
   }
+  return namespaces;
+}
+
+void AdminQueue::record_phase_change(uint32_t namespace_id, const Namespace& volume,
+                                     bool has_io_queues) {
+  ++ana_change_count_;
+  if (!volume.is_standby()) {
+    activation_time_ = subsystem_.runtime.get_time();
+    if (has_io_queues && !is_mutation_enabled("move-late-write"))
+      unproven_ids_.insert(namespace_id);
+  }
+  if (has_io_queues || has_read_ana_log_) pending_events_ |= kAnaEvent.mask;
+}
+
+void AdminQueue::repeat_activation_event() {
+  if (!activation_time_ ||
+      subsystem_.runtime.get_time() - *activation_time_ < 2 * kNamespaceScanDuration) {
+    return;
+  }
+  activation_time_.reset();
+  if (has_read_ana_log_ && ana_state_ == AnaState::kOptimized) report_event(kAnaEvent);
+}
+
+void AdminQueue::remove_usable_volumes(std::set<VolumeId>& volume_ids) const {
+  for (const auto& [namespace_id, time] : identification_times_) {
+    if (subsystem_.runtime.get_time() - time >= kNamespaceScanDuration) {
+      volume_ids.erase(namespaces_.at(namespace_id).volume_id);
+    }
+  }
+}
+
+std::expected<VolumeId, StatusCode> AdminQueue::find_volume(uint32_t namespace_id) const {
+  if (const auto entry = namespaces_.find(namespace_id); entry != namespaces_.end()) {
+    if (entry->second.is_standby()) return std::unexpected(StatusCode::kAnaInaccessible);
+    if (unproven_ids_.contains(namespace_id))
+      return std::unexpected(StatusCode::kInternalPathError);
+    return entry->second.volume_id;
+  }
+  // The namespace may have moved on. A host that has not rescanned must try its other paths.
+  if (!is_own_subsystem_) return std::unexpected(StatusCode::kAnaInaccessible);
+  // The pool knows why the host has no such volume.
+  const VolumeId volume_id = get_volume_id(namespace_id, subsystem_.id_offset);
+  if (volumes_->contains(volume_id)) return std::unexpected(StatusCode::kInvalidNamespace);
+  return volume_id;
+}
+
+bool AdminQueue::set_namespaces(const SharedMappedVolumes& volumes, bool has_io_queues) {
+  if (volumes_ == volumes) return true;
+  NamespaceMap namespaces = select_namespaces(*volumes);
+  if (max_namespace_count_ != 0 && namespaces.size() > max_namespace_count_) return false;
+  volumes_ = volumes;
   if (namespaces == namespaces_) return true;
   std::set<uint32_t> changed_ids;
   for (const auto& [namespace_id, volume] : namespaces) {
     const auto previous = namespaces_.extract(namespace_id);
-    if (!previous || previous.mapped() != volume) changed_ids.insert(namespace_id);
+    if (!previous) {
+      changed_ids.insert(namespace_id);
+      if (volume.subsystem) record_phase_change(namespace_id, volume, has_io_queues);
+      continue;
+    }
+    if (previous.mapped().is_standby() != volume.is_standby()) {
+      record_phase_change(namespace_id, volume, has_io_queues);
+    }
+    if (!has_same_attributes(previous.mapped(), volume)) changed_ids.insert(namespace_id);
   }
   for (const auto& [namespace_id, volume] : namespaces_) changed_ids.insert(namespace_id);
   namespaces_ = std::move(namespaces);
+  std::erase_if(identification_times_,
+                [this](const auto& entry) { return !namespaces_.contains(entry.first); });
+  send_pending_event();
   report_changed_namespaces(std::move(changed_ids));
   return true;
 }
@@ -134,11 +207,15 @@ void AdminQueue::set_ana_state(AnaState state, bool must_report) {
 }
 
 void AdminQueue::update_discovery_log() {
-  if (!discovery_generation_) return;
-  const uint64_t generation = get_discovery_generation(subsystem_);
-  if (std::exchange(*discovery_generation_, generation) != generation) {
-    report_event(kDiscoveryEvent);
-  }
+  if (discovered_subsystems_ && refresh_discovery_log()) report_event(kDiscoveryEvent);
+}
+
+bool AdminQueue::refresh_discovery_log() {
+  DiscoveredSubsystems subsystems = list_discovered_subsystems(subsystem_, options_.host_nqn);
+  if (discovered_subsystems_ == subsystems) return false;
+  discovery_generation_ = std::max<uint64_t>(discovery_generation_ + 1, subsystems.size());
+  discovered_subsystems_ = std::move(subsystems);
+  return true;
 }
 
 void AdminQueue::report_reservation_event(uint32_t namespace_id,
@@ -234,7 +311,8 @@ void AdminQueue::reset_controller() {
   configuration_ &= ~kShutdownRequestMask;
   io_queue_count_ = 0;
   has_read_ana_log_ = false;
-  discovery_generation_.reset();
+  discovered_subsystems_.reset();
+  unproven_ids_.clear();
   changed_ids_.clear();
   reservation_log_ = {};
   enabled_events_ = pending_events_ = unacknowledged_events_ = 0;
@@ -245,8 +323,8 @@ Response AdminQueue::get_identify_page(const Command& command) {
   if (type == IdentifyType::kController) {
     if (max_namespace_count_ == 0)
       max_namespace_count_ = choose_namespace_limit(namespaces_.size());
-    return {.data = encode_controller(subsystem_, options_.controller_id, options_.is_discovery,
-                                      max_namespace_count_)};
+    return {.data = encode_controller(options_.subsystem, options_.controller_id,
+                                      options_.is_discovery, max_namespace_count_)};
   }
   if (options_.is_discovery) return {.status = StatusCode::kInvalidField};
   const uint32_t namespace_id = command.namespace_id;
@@ -263,11 +341,11 @@ Response AdminQueue::get_identify_page(const Command& command) {
         return {.status = StatusCode::kInternalPathError};
       }
       if (volume == nullptr) return {.data = encode_inactive_namespace()};
+      if (volume->is_standby()) identification_times_[namespace_id] = subsystem_.runtime.get_time();
       // The specification prescribes that an inaccessible path reports no utilization.
       return {.data = encode_namespace(*volume,
-                                       ana_state_ == AnaState::kOptimized
-                                           ? subsystem_.port.find_used_bytes(
-                                                 get_volume_id(namespace_id, subsystem_.id_offset))
+                                       ana_state_ == AnaState::kOptimized && !volume->is_standby()
+                                           ? subsystem_.port.find_used_bytes(volume->volume_id)
                                            : std::nullopt,
                                        subsystem_.has_reservations())};
     case IdentifyType::kActiveNamespaces:
@@ -306,13 +384,13 @@ std::optional<Bytes> AdminQueue::read_log(const Command& command) {
   if (options_.is_discovery != (page == LogPage::kDiscovery)) return std::nullopt;
   switch (page) {
     case LogPage::kDiscovery:
-      discovery_generation_ = get_discovery_generation(subsystem_);
-      return encode_discovery_log(subsystem_, must_announce_tls());
+      refresh_discovery_log();
+      return encode_discovery_log(subsystem_.pool, *discovered_subsystems_, discovery_generation_,
+                                  must_announce_tls());
     case LogPage::kAna:
       has_read_ana_log_ = true;
-      return encode_ana_log(
-          (command.dword10 & kAnaGroupsOnlyFlag) != 0 ? NamespaceMap() : namespaces_,
-          max_namespace_count_, ana_state_, ana_change_count_);
+      return encode_ana_log(namespaces_, max_namespace_count_, ana_state_, ana_change_count_,
+                            /*has_ids=*/(command.dword10 & kAnaGroupsOnlyFlag) == 0);
     case LogPage::kChangedNamespaces:
       return encode_changed_namespaces((command.dword10 & kRetainEventFlag) != 0
                                            ? changed_ids_

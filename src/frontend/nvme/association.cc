@@ -37,7 +37,8 @@ struct Batch {
 
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
                                                  const Initiator& initiator, Callback<> on_change,
-                                                 Callback<const Error&> on_failure) {
+                                                 Callback<const Error&> on_failure,
+                                                 std::string instance_name) {
   return std::make_unique<PoolSession>(
       PoolSession::Options{.clock = subsystem.runtime,
                            .port = subsystem.port,
@@ -46,7 +47,8 @@ std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const Hos
                            .identity = initiator.identity,
                            .peer_address = initiator.peer_address,
                            .on_change = std::move(on_change),
-                           .on_failure = std::move(on_failure)});
+                           .on_failure = std::move(on_failure),
+                           .instance_name = std::move(instance_name)});
 }
 
 Association::Association(Subsystem& subsystem, const HostView* host, Initiator initiator,
@@ -65,7 +67,8 @@ Association::Association(Subsystem& subsystem, const HostView* host, Initiator i
   host_ = get_host_identity(*host);
   credential_ids_ = list_valid_credentials(host->record);
   // Subsystem::hosts can be null by the end of the authentication.
-  std::ignore = admin_.set_namespaces(host->volumes);
+  std::ignore = admin_.set_namespaces(host->volumes, /*has_io_queues=*/false);
+  update_moved_volumes();
 }
 
 void Association::attach_queue(Queue& queue) {
@@ -78,6 +81,7 @@ void Association::attach_queue(Queue& queue) {
   if (const auto entry = io_queues_.find(queue_id); entry != io_queues_.end()) {
     close_io_queue(*entry->second);
   }
+  if (moved_volume_ids_) queue.connection->set_moved_volumes(moved_volume_ids_);
   queue.connection->allow_io_transfers(subsystem_.id_offset);
   io_queues_[queue_id] = &queue;
   last_queue_age_ = {};
@@ -145,8 +149,8 @@ void Association::handle_admin_command(const Command& command) {
 void Association::handle_io_command(Queue& queue, const Command& command, RequestPayload payload,
                                     std::optional<uint32_t> data_checksum) {
   const ByteSpan data = payload.get_bytes();  // That of a Write may be ciphertext.
-  if (!session_) {
-    complete_io_command(queue, command, StatusCode::kAnaInaccessible, {});
+  if (const std::optional<StatusCode> refusal = check_path(command)) {
+    complete_io_command(queue, command, *refusal, {});
     return;
   }
   if (command.opcode == Opcode::kCompare) {
@@ -225,8 +229,8 @@ void Association::handle_fused_commands(Queue& queue, const Command& compare, co
                         is_final_error(status) ? StatusCode::kFailedFusedCommand : status, {});
   };
   const auto request = translate_block_command(write, HostOpcode::kCompareAndWrite);
-  if (!session_ || !request) {
-    complete_both(session_ ? request.error() : StatusCode::kAnaInaccessible);
+  if (const std::optional<StatusCode> refusal = check_path(write); refusal || !request) {
+    complete_both(refusal ? *refusal : request.error());
     return;
   }
   if (!write_history_.admit_command(queue.write_state, std::array{*request}, data)) {
@@ -251,7 +255,7 @@ void Association::handle_reservation_command(Queue& queue, const Command& comman
     queue.connection->send_response(command.id, message.error());
     return;
   }
-  message->set_volume_id(get_volume_id(command.namespace_id, subsystem_.id_offset));
+  message->set_volume_id(admin_.find_volume(command.namespace_id).value());
   const bool is_report = command.opcode == Opcode::kReservationReport;
   auto on_reply = [this, &queue, command, is_report](const Result<ByteSpan>& result) {
     Bytes report;
@@ -270,10 +274,37 @@ void Association::handle_reservation_command(Queue& queue, const Command& comman
                  view_as_bytes(message->SerializeAsString()), std::move(on_reply));
 }
 
+std::optional<StatusCode> Association::check_path(const Command& command) const {
+  if (!session_) return StatusCode::kAnaInaccessible;
+  if (command.opcode == Opcode::kFlush && command.namespace_id == kAllNamespaces) {
+    return std::nullopt;
+  }
+  const auto volume_id = admin_.find_volume(command.namespace_id);
+  return volume_id ? std::nullopt : std::optional(volume_id.error());
+}
+
+void Association::update_moved_volumes() {
+  VolumeIdsByNamespace volume_ids;
+  for (const auto& [namespace_id, volume] : admin_.get_namespaces()) {
+    if (volume.subsystem) volume_ids[namespace_id] = volume.volume_id;
+  }
+  if (moved_volume_ids_ ? *moved_volume_ids_ == volume_ids : volume_ids.empty()) return;
+  moved_volume_ids_ = std::make_shared<const VolumeIdsByNamespace>(std::move(volume_ids));
+  for (const auto& [queue_id, queue] : io_queues_) {
+    queue->connection->set_moved_volumes(moved_volume_ids_);
+  }
+}
+
+void Association::remove_usable_volumes(std::set<VolumeId>& volume_ids) const {
+  if (is_live_path() && !is_connecting() && session_ && session_->is_ready()) {
+    admin_.remove_usable_volumes(volume_ids);
+  }
+}
+
 void Association::submit_request(Queue& queue, const Command& command, HostRequest request,
                                  RequestPayload payload, PoolSession::ReplyCallback on_reply) {
   request.flags = kNvmeInitiatorId;
-  request.volume_id = get_volume_id(request.volume_id, subsystem_.id_offset);
+  request.volume_id = admin_.find_volume(command.namespace_id).value();
   session_->submit_request(request, std::move(payload), &queue.connection->get_account(),
                            std::move(on_reply),
                            [this, &queue, command_id = command.id](const SessionRequestId& id) {
@@ -290,7 +321,7 @@ StatusCode Association::check_empty_command(const Command& command) const {
 
 bool Association::may_write(uint32_t namespace_id) const {
   return subsystem_.port.admits_writer(get_path().credential_id, kNvmeInitiatorId,
-                                       get_volume_id(namespace_id, subsystem_.id_offset));
+                                       admin_.find_volume(namespace_id).value_or(0));
 }
 
 void Association::complete_io_command(Queue& queue, const Command& command, StatusCode status,
@@ -298,7 +329,9 @@ void Association::complete_io_command(Queue& queue, const Command& command, Stat
   if (status != StatusCode::kSuccess && !is_final_error(status)) {
     subsystem_.port.report_abandonment(queue.connection->take_tracked_requests(command.id));
   }
-  if (status == StatusCode::kAnaInaccessible && admin_.get_ana_state() == AnaState::kNonOptimized) {
+  if ((status == StatusCode::kAnaInaccessible &&
+       admin_.get_ana_state() == AnaState::kNonOptimized) ||
+      (status == StatusCode::kInternalPathError && admin_.has_unproven_namespace())) {
     queue.redirected_command_ids.push_back(command.id);
     if (!redirection_timer_->is_pending()) redirection_timer_->start(kRedirectionDelay);
     return;
@@ -365,7 +398,7 @@ void Association::update_ana_state() {
 void Association::set_ana_state(AnaState state) {
   if (state == admin_.get_ana_state()) return;
   needs_proof_ = !io_queues_.empty();
-  ana_state_age_ = {};
+  ana_state_age_ = proof_age_ = {};
   admin_.set_ana_state(state, /*must_report=*/needs_proof_);
   update_io_queue_pauses();
 }
@@ -375,9 +408,13 @@ void Association::update_session() {
       admin_.get_ana_state() != AnaState::kOptimized) {
     return;
   }
+  // A session fences only those of its own subsystem. The others have other volumes.
   session_ = create_host_session(
       subsystem_, *host_, initiator_, [this] { update_io_queue_pauses(); },
-      [this](const Error& error) { close(error.message); });
+      [this](const Error& error) { close(error.message); },
+      admin_.is_own_subsystem()
+          ? kStockInstanceName
+          : std::string(kSubsystemInstancePrefix) + get_subsystem_name().target_uuid.to_text());
   session_->open();
 }
 
@@ -402,10 +439,11 @@ void Association::handle_view_change() {
     close("the host's registration now requires TLS");
     return;
   }
-  if (admin_queue_.is_attached && !admin_.set_namespaces(host->volumes)) {
+  if (admin_queue_.is_attached && !admin_.set_namespaces(host->volumes, !io_queues_.empty())) {
     close("it must reconnect, because its volumes outnumber the MNAN that it has read");
     return;
   }
+  if (std::exchange(volumes_, host->volumes) != host->volumes) update_moved_volumes();
   std::vector<CredentialId> credential_ids = list_valid_credentials(host->record);
   if (credential_ids == credential_ids_) return;
   credential_ids_ = std::move(credential_ids);
@@ -424,7 +462,11 @@ bool Association::has_valid_credential(const Queue& queue) const {
 
 // The pool applies the same rule to the writes that have reached it.
 void Association::handle_reservation_event(const PersistentReservationEvent& event) {
-  const uint32_t namespace_id = get_namespace_id(event.volume_id, subsystem_.id_offset);
+  const auto entry = std::ranges::find_if(admin_.get_namespaces(), [&event](const auto& other) {
+    return other.second.volume_id == event.volume_id;
+  });
+  if (entry == admin_.get_namespaces().end()) return;
+  const uint32_t namespace_id = entry->first;
   admin_.report_reservation_event(namespace_id, event.kind);
   if (!event.aborts_writes) return;
   for (const auto& [queue_id, queue] : io_queues_) {
@@ -436,10 +478,12 @@ void Association::handle_tick(Duration interval) {
   if (is_closed_) return;
   inactivity_.add_tick(interval);
   ana_state_age_.add_tick(interval);
+  proof_age_.add_tick(interval);
   last_queue_age_.add_tick(interval);
   report_deliveries();  // The host's kernel may have delayed an acknowledgement.
   check_timeouts();
   admin_.retry_delayed_commands();
+  admin_.repeat_activation_event();
   host_ ? admin_.report_unidentified_namespaces() : admin_.update_discovery_log();
   if (admin_.get_ana_state() == AnaState::kNonOptimized &&
       ana_state_age_.has_exceeded(kRedirectionPeriod)) {
@@ -460,11 +504,12 @@ void Association::check_timeouts() {
       inactivity_.has_exceeded(kUnusedTimeout)) {
     close("the controller is unused");
   }
-  if (!needs_proof_ || admin_.get_ana_state() != AnaState::kOptimized) return;
+  if (!needs_proof_ && !admin_.has_unproven_namespace()) proof_age_ = {};
+  if (admin_.get_ana_state() != AnaState::kOptimized) return;
   if (is_connecting() || !last_queue_age_.has_exceeded(kEventEnableTimeout)) return;
-  if (!admin_.is_event_enabled(kAnaEvent) && ana_state_age_.has_exceeded(kEventEnableTimeout)) {
+  if (!admin_.is_event_enabled(kAnaEvent) && proof_age_.has_exceeded(kEventEnableTimeout)) {
     close("it has not enabled ANA events, so it must reconnect to use this path");
-  } else if (ana_state_age_.has_exceeded(kEventAnswerTimeout)) {
+  } else if (proof_age_.has_exceeded(kEventAnswerTimeout)) {
     close("it has not answered an ANA event, so it must reconnect to use this path");
   }
 }

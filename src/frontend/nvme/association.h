@@ -40,7 +40,8 @@ struct Initiator {
 // Requires that the controller serves the pool. See PoolSession::Options for the callbacks.
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
                                                  const Initiator& initiator, Callback<> on_change,
-                                                 Callback<const Error&> on_failure);
+                                                 Callback<const Error&> on_failure,
+                                                 std::string instance_name = kStockInstanceName);
 
 // A host's admin queue and I/O queues, which NVMe calls a controller.
 //
@@ -121,6 +122,14 @@ class Association {
     return {.credential_id = host_->credential_id, .boot_id = initiator_.identity->boot_id};
   }
   [[nodiscard]] uint16_t get_controller_id() const { return controller_id_; }
+  [[nodiscard]] const SubsystemName& get_subsystem_name() const {
+    return admin_.get_subsystem_name();
+  }
+  [[nodiscard]] std::string get_subsystem_nqn() const {
+    return format_subsystem_nqn(get_subsystem_name());
+  }
+  // See FrontEnd::has_standby_paths().
+  void remove_usable_volumes(std::set<VolumeId>& volume_ids) const;
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
 
  private:
@@ -131,7 +140,10 @@ class Association {
   // These require the session.
   void handle_compare(Queue& queue, const Command& command, ByteSpan data);
   void handle_reservation_command(Queue& queue, const Command& command, ByteSpan data);
-  // request.volume_id is an NSID.
+  // Returns the status of a command that this association must not execute now.
+  [[nodiscard]] std::optional<StatusCode> check_path(const Command& command) const;
+  void update_moved_volumes();
+  // Requires check_path(). The command determines the request's volume.
   void submit_request(Queue& queue, const Command& command, HostRequest request,
                       RequestPayload payload, PoolSession::ReplyCallback on_reply);
   // Call at the arrival of each command.
@@ -165,11 +177,14 @@ class Association {
   std::map<uint16_t, Queue*> io_queues_;   // By queue ID.
   std::set<uint16_t> tracking_queue_ids_;  // See QueueConnection::track_request().
   WriteHistory write_history_;
+  SharedMappedVolumes volumes_;  // The source of moved_volume_ids_.
+  std::shared_ptr<const VolumeIdsByNamespace> moved_volume_ids_;  // Null if there are none.
   std::unique_ptr<PoolSession> session_;
   std::unique_ptr<Timer> redirection_timer_;
   std::unique_ptr<Timer> continuation_timer_;
   InactivityTimer inactivity_;
   InactivityTimer ana_state_age_;
+  InactivityTimer proof_age_;  // Of the ANA event whose answer I/O needs.
   InactivityTimer last_queue_age_;
   // An I/O queue is older than the ANA state, and the host has not answered the state's event.
   bool needs_proof_ = false;

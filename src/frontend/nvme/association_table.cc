@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 constexpr Duration kSecondMachineEventInterval = std::chrono::minutes(1);
 constexpr uint16_t kControllerIdsPerNode = 0x7000;
+// For the subsystems of other pools. The range follows both nodes' own, and ends below 0xfff0.
+constexpr uint16_t kMovedControllerIdsPerNode = 0x0ff0;
 constexpr size_t kMaxAssociationsPerHost = 8;
 
 // Without keep-alives, only a further connection from its address shows that a host has abandoned
@@ -21,8 +23,8 @@ bool is_replaced_by(const Association& earlier, const Association& newest) {
 
 }  // namespace
 
-Association* AssociationTable::create_association(const HostView* host, const ConnectData& request,
-                                                  Queue& admin_queue,
+Association* AssociationTable::create_association(const HostView* host, const SubsystemName& name,
+                                                  const ConnectData& request, Queue& admin_queue,
                                                   uint32_t keep_alive_timeout_ms) {
   Initiator initiator{.peer_address = admin_queue.peer_address};
   if (host != nullptr) {
@@ -36,48 +38,76 @@ Association* AssociationTable::create_association(const HostView* host, const Co
       return nullptr;
     }
   }
-  const std::optional<uint16_t> controller_id = allocate_controller_id();
+  const std::optional<uint16_t> controller_id = allocate_controller_id(name);
   if (!controller_id) return nullptr;
   const AdminQueue::Options options{.controller_id = *controller_id,
                                     .is_discovery = host == nullptr,
+                                    .subsystem = name,
                                     .keep_alive_timeout_ms = keep_alive_timeout_ms,
                                     .host_nqn = parse_nqn(request.host_nqn),
                                     .host_identifier = request.get_host_identifier()};
   return &associations_
-              .try_emplace(*controller_id, subsystem_, host, initiator, admin_queue, options)
+              .try_emplace({format_subsystem_nqn(name), *controller_id}, subsystem_, host,
+                           initiator, admin_queue, options)
               .first->second;
 }
 
-Association* AssociationTable::find_association(uint16_t controller_id) {
-  const auto entry = associations_.find(controller_id);
+Association* AssociationTable::find_association(const std::string& subsystem_nqn,
+                                                uint16_t controller_id) {
+  const auto entry = associations_.find({subsystem_nqn, controller_id});
   return entry == associations_.end() || entry->second.is_closed() ? nullptr : &entry->second;
 }
 
-bool AssociationTable::has_live_path(CredentialId credential_id) const {
-  const auto entry = associations_by_host_.find(credential_id);
-  return entry != associations_by_host_.end() &&
-         std::ranges::any_of(entry->second, &Association::is_live_path);
+std::vector<const Association*> AssociationTable::list_associations(
+    CredentialId credential_id) const {
+  std::vector<const Association*> associations;
+  for (auto entry = associations_by_host_.lower_bound({credential_id, ""});
+       entry != associations_by_host_.end() && entry->first.first == credential_id; ++entry) {
+    associations.insert(associations.end(), entry->second.begin(), entry->second.end());
+  }
+  return associations;
 }
 
-// IDs are unique across both controllers of the pair.
-std::optional<uint16_t> AssociationTable::allocate_controller_id() {
-  if (associations_.size() == kControllerIdsPerNode) return std::nullopt;
-  while (true) {
-    controller_counter_ = (controller_counter_ % kControllerIdsPerNode) + 1;
-    const auto controller_id =
-        static_cast<uint16_t>((controller_index_ * kControllerIdsPerNode) + controller_counter_);
-    if (!associations_.contains(controller_id)) return controller_id;
+bool AssociationTable::has_live_path(CredentialId credential_id) const {
+  return std::ranges::any_of(list_associations(credential_id), &Association::is_live_path);
+}
+
+bool AssociationTable::has_standby_paths(CredentialId credential_id,
+                                         std::set<VolumeId> volume_ids) const {
+  for (const Association* association : list_associations(credential_id)) {
+    association->remove_usable_volumes(volume_ids);
   }
+  return volume_ids.empty();
+}
+
+// Linux refuses a new path whose ID another of its paths to the subsystem has. The two nodes of a
+// pair, and the pool that has created a subsystem, have separate ranges. Other pools start at a
+// random ID, so that a host's next attempt after a collision succeeds.
+std::optional<uint16_t> AssociationTable::allocate_controller_id(const SubsystemName& name) {
+  const bool is_own = name == subsystem_.get_name();
+  if (!is_own && !moved_controller_counter_) {
+    moved_controller_counter_ = static_cast<uint16_t>(subsystem_.runtime.generate_random());
+  }
+  uint16_t& counter = is_own ? controller_counter_ : *moved_controller_counter_;
+  const uint16_t count = is_own ? kControllerIdsPerNode : kMovedControllerIdsPerNode;
+  const size_t base_id =
+      (is_own ? 0 : kControllerCount * kControllerIdsPerNode) + (controller_index_ * count);
+  const std::string nqn = format_subsystem_nqn(name);
+  for (uint16_t attempt = 0; attempt < count; ++attempt) {
+    counter = (counter % count) + 1;
+    const auto controller_id = static_cast<uint16_t>(base_id + counter);
+    if (!associations_.contains({nqn, controller_id})) return controller_id;
+  }
+  return std::nullopt;
 }
 
 bool AssociationTable::refuse_second_machine(const HostIdentity& host, const Initiator& initiator,
                                              const std::string& source_address) {
-  const auto entry = associations_by_host_.find(host.credential_id);
-  if (entry == associations_by_host_.end()) return false;
-  const auto holder = std::ranges::find_if(entry->second, [&initiator](const Association* other) {
+  const std::vector<const Association*> associations = list_associations(host.credential_id);
+  const auto holder = std::ranges::find_if(associations, [&initiator](const Association* other) {
     return other->get_initiator() != initiator && other->is_host_reachable(kIdleTimeout);
   });
-  if (holder == entry->second.end()) return false;
+  if (holder == associations.end()) return false;
   if (refusal_event_ages_.try_emplace(host.credential_id).second) {
     subsystem_.logger.make_event_logger("writer").log_warning(
         "refused a second machine at {} with the NQN of host '{}', which is connected from {}; "
@@ -95,7 +125,8 @@ void AssociationTable::handle_enable(Association& newest) {
     newest.close("another machine is connected with its NQN");
     return;
   }
-  HostAssociations& associations = associations_by_host_[newest.get_host()->credential_id];
+  HostAssociations& associations =
+      associations_by_host_[{newest.get_host()->credential_id, newest.get_subsystem_nqn()}];
   std::erase(associations, &newest);  // It has been reset.
   for (Association* earlier : associations) {
     if (is_replaced_by(*earlier, newest)) earlier->close("the host has connected again");
@@ -121,13 +152,13 @@ void AssociationTable::select_active_association(const HostAssociations& associa
 }
 
 void AssociationTable::activate_standbys() {
-  for (const auto& [credential_id, associations] : associations_by_host_) {
+  for (const auto& [key, associations] : associations_by_host_) {
     select_active_association(associations);
   }
 }
 
 void AssociationTable::destroy_closed_associations() {
-  for (auto& [credential_id, associations] : associations_by_host_) {
+  for (auto& [key, associations] : associations_by_host_) {
     std::erase_if(associations, std::mem_fn(&Association::is_closed));
   }
   std::erase_if(associations_by_host_, [](const auto& entry) { return entry.second.empty(); });
@@ -139,7 +170,7 @@ void AssociationTable::handle_tick(Duration interval) {
   std::erase_if(refusal_event_ages_, [](const auto& entry) {
     return entry.second.has_exceeded(kSecondMachineEventInterval);
   });
-  for (auto& [controller_id, association] : associations_) association.handle_tick(interval);
+  for (auto& [key, association] : associations_) association.handle_tick(interval);
   activate_standbys();
 }
 

@@ -1,5 +1,6 @@
 #include "frontend/nvme/host_access.h"
 
+#include "frontend/nvme/identifiers.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore::nvme {
@@ -62,6 +63,13 @@ HostIdentity get_host_identity(const HostView& host) {
           .credential_id = host.record.credential_id(),
           .allows_nqn_alone = host.record.allows_nqn_alone(),
           .allows_multiple_addresses = host.record.allows_multiple_addresses()};
+}
+
+std::optional<SubsystemName> find_moved_subsystem(const HostView& host, std::string_view nqn) {
+  for (const auto& [volume_id, volume] : *host.volumes) {
+    if (volume.subsystem && format_subsystem_nqn(*volume.subsystem) == nqn) return volume.subsystem;
+  }
+  return std::nullopt;
 }
 
 std::vector<ChapSecrets> derive_chap_secrets(const ClusterConfig& cluster,

@@ -24,7 +24,11 @@ struct HostIdentity {
   bool operator==(const HostIdentity&) const = default;
 };
 
-using Namespace = MappedVolume;
+struct Namespace : MappedVolume {
+  VolumeId volume_id = 0;
+
+  bool operator==(const Namespace&) const = default;
+};
 using NamespaceMap = std::map<uint32_t, Namespace>;  // By NSID.
 
 // The hosts of an AccessView by NQN. It is never changed, so any thread may read it.
@@ -46,6 +50,8 @@ class HostIndex {
 };
 
 HostIdentity get_host_identity(const HostView& host);
+// Returns the subsystem with that NQN, if one of the host's volumes has moved here with it.
+std::optional<SubsystemName> find_moved_subsystem(const HostView& host, std::string_view nqn);
 std::vector<ChapSecrets> derive_chap_secrets(const ClusterConfig& cluster,
                                              const std::string& host_name,
                                              std::span<const CredentialId> credential_ids);

@@ -17,9 +17,13 @@ std::vector<Address> list_target_addresses(const PoolLocator& pool) {
 }
 
 std::string format_subsystem_nqn(const PoolLocator& pool, const Uuid& target_uuid) {
+  return format_subsystem_nqn(SubsystemName{pool.get_pool().name, target_uuid});
+}
+
+std::string format_subsystem_nqn(const SubsystemName& name) {
   // Pool names repeat across clusters, and a host merges the paths of subsystems with equal NQNs.
-  return fmt::format("nqn.2027-01.invalid.pairstore:{}:{:02x}", pool.get_pool().name,
-                     fmt::join(std::span(target_uuid.octets).first(6), ""));
+  return fmt::format("nqn.2027-01.invalid.pairstore:{}:{:02x}", name.pool_name,
+                     fmt::join(std::span(name.target_uuid.octets).first(6), ""));
 }
 
 std::string get_subsystem_nqn(const PoolLocator& pool, const proto::MailboxRecord& record) {

@@ -25,6 +25,7 @@ constexpr VolumeId get_volume_id(uint32_t namespace_id, uint32_t id_offset) {
 
 std::vector<Address> list_target_addresses(const PoolLocator& pool);
 std::string format_subsystem_nqn(const PoolLocator& pool, const Uuid& target_uuid);
+std::string format_subsystem_nqn(const SubsystemName& name);
 // Without a record, returns the NQN of a pool whose id_offset is 0.
 std::string get_subsystem_nqn(const PoolLocator& pool, const proto::MailboxRecord& record = {});
 

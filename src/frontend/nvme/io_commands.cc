@@ -100,9 +100,9 @@ uint64_t get_command_bytes(const Command& command) {
 StatusCode translate_error(const Command& command, const Error& error) {
   switch (error.code) {
     case ErrorCode::kNotOwner:
+    case ErrorCode::kMoved:
       return StatusCode::kAnaInaccessible;
     case ErrorCode::kNotFound:
-    case ErrorCode::kMoved:
       return StatusCode::kInvalidNamespace;
     case ErrorCode::kOutOfRange:
       return StatusCode::kLbaOutOfRange;

@@ -23,7 +23,8 @@ void prepare_command(IncomingCommand& incoming, QueueTransport& transport, Threa
   const ByteSpan data = incoming.data.get_bytes();
   auto request = translate_block_command(command, HostOpcode::kWrite);
   if (command.opcode == Opcode::kWrite && request && request->length == data.size()) {
-    request->volume_id = get_volume_id(request->volume_id, id_offset);
+    request->volume_id = transport.find_moved_volume(command.namespace_id)
+                             .value_or(get_volume_id(command.namespace_id, id_offset));
     incoming.data_checksum = WriteHistory::compute_checksum(data);
     incoming.data = context.preparer.prepare_payload(*request, data);
   } else {
@@ -84,6 +85,12 @@ void QueueConnection::allow_io_transfers(uint32_t id_offset) {
   id_offset_ = id_offset;
   get_local_transport().allow_io_transfers();
   allow_moves();
+}
+
+void QueueConnection::set_moved_volumes(std::shared_ptr<const VolumeIdsByNamespace> volume_ids) {
+  run_on_transport([ids = std::move(volume_ids)](QueueTransport& transport, Group& /*group*/) {
+    transport.set_moved_volumes(ids);
+  });
 }
 
 void QueueConnection::handle_input(IncomingCommand&& incoming) {

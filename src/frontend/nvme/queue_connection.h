@@ -29,6 +29,8 @@ class QueueConnection final : public TransportHandle<QueueTransport> {
 
   // Makes it an I/O queue. id_offset is that of the Subsystem.
   void allow_io_transfers(uint32_t id_offset);
+  // For the namespaces whose NSID does not follow from id_offset.
+  void set_moved_volumes(std::shared_ptr<const VolumeIdsByNamespace> volume_ids);
   void set_queue(uint16_t queue_id, uint16_t queue_size);
   // Outside on_command, update the account afterwards.
   void send_response(uint16_t command_id, StatusCode status, ByteSpan data = {},

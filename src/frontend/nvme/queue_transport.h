@@ -10,6 +10,8 @@
 
 namespace pairstore::nvme {
 
+using VolumeIdsByNamespace = std::map<uint32_t, VolumeId>;
+
 inline bool needs_transfer(const Command& command) {
   return command.has_host_data() && command.sgl_type == kTransportSgl;
 }
@@ -85,6 +87,16 @@ class QueueTransport final : public HostTransport {
   // Takes effect before the next PDU other than a Fabrics command, which completes a connect.
   void set_reading_paused(bool is_paused);
 
+  // For the preparation of writes. See QueueConnection.
+  void set_moved_volumes(std::shared_ptr<const VolumeIdsByNamespace> volume_ids) {
+    moved_volume_ids_ = std::move(volume_ids);
+  }
+  [[nodiscard]] std::optional<VolumeId> find_moved_volume(uint32_t namespace_id) const {
+    if (!moved_volume_ids_) return std::nullopt;
+    const auto entry = moved_volume_ids_->find(namespace_id);
+    return entry == moved_volume_ids_->end() ? std::nullopt : std::optional(entry->second);
+  }
+
   // Returns the credential whose TLS key protects the connection, if any.
   [[nodiscard]] std::optional<uint64_t> get_tls_credential_id() const {
     return get_stream().get_key_id();
@@ -135,6 +147,7 @@ class QueueTransport final : public HostTransport {
   std::map<uint16_t, std::vector<SessionRequestId>> tracked_requests_;  // By command ID.
   std::vector<std::pair<uint64_t /*response_bytes_*/, SessionRequestId>> undelivered_replies_;
   FusedCommands fused_commands_;
+  std::shared_ptr<const VolumeIdsByNamespace> moved_volume_ids_;
 };
 
 }  // namespace pairstore::nvme

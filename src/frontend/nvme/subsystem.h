@@ -9,7 +9,8 @@
 
 namespace pairstore::nvme {
 
-// What the associations of one pool on one controller share.
+// What the associations of one pool on one controller share. They are of the pool's own subsystem,
+// or of one that a volume has kept when it moved here.
 struct Subsystem {
   Runtime& runtime;
   PoolLocator pool;
@@ -26,7 +27,8 @@ struct Subsystem {
   [[nodiscard]] Uuid get_uuid() const {
     return port.find_target_uuid(pool.pool_index).value_or(Uuid());
   }
-  [[nodiscard]] std::string get_nqn() const { return format_subsystem_nqn(pool, get_uuid()); }
+  [[nodiscard]] SubsystemName get_name() const { return {pool.get_pool().name, get_uuid()}; }
+  [[nodiscard]] std::string get_nqn() const { return format_subsystem_nqn(get_name()); }
   [[nodiscard]] bool has_reservations() const {
     return port.has_feature(pairstore::Feature::kPersistentReservations);
   }

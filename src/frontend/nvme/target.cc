@@ -306,7 +306,8 @@ Response Target::connect_queue(Queue& queue, const Command& command, ByteSpan da
   Response response{.result = queue.association->get_controller_id()};
   if (const auto& host = queue.association->get_host();
       host && !host->allows_nqn_alone && !queue.is_encrypted()) {
-    queue.authenticator = std::make_unique<Authenticator>(host->nqn, subsystem_.get_nqn());
+    queue.authenticator =
+        std::make_unique<Authenticator>(host->nqn, queue.association->get_subsystem_nqn());
     response.result |= kAuthenticationRequiredFlag;
   }
   return response;
@@ -316,11 +317,15 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
                                                                    const Command& command,
                                                                    const ConnectData& request) {
   const HostView* host = nullptr;
+  std::optional<SubsystemName> name = subsystem_.get_name();
   if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
     // After a final refusal, Linux deletes the path instead of connecting again.
     if (!subsystem_.hosts) return std::unexpected(StatusCode::kControllerBusy);
-    if (nqn != subsystem_.get_nqn()) return std::unexpected(StatusCode::kInvalidConnectParameters);
     host = subsystem_.hosts->find_host(parse_nqn(request.host_nqn));
+    if (nqn != subsystem_.get_nqn()) {
+      name = host == nullptr ? std::nullopt : find_moved_subsystem(*host, nqn);
+    }
+    if (!name) return std::unexpected(StatusCode::kInvalidConnectParameters);
     if (host == nullptr) {
       audit_refused_host(parse_nqn(request.host_nqn), "no registered host has this NQN");
       return std::unexpected(StatusCode::kInvalidHost);
@@ -328,15 +333,16 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
     if (!check_tls_key(queue, host->record)) return std::unexpected(StatusCode::kInvalidHost);
   }
   Association* association =
-      associations_.create_association(host, request, queue, command.dword12);
+      associations_.create_association(host, *name, request, queue, command.dword12);
   if (association == nullptr) return std::unexpected(StatusCode::kControllerBusy);
   return association;
 }
 
 std::expected<Association*, StatusCode> Target::find_association(const Queue& queue,
                                                                  const ConnectData& request) {
-  Association* association = associations_.find_association(request.controller_id);
-  if (association != nullptr && parse_nqn(request.subsystem_nqn) == subsystem_.get_nqn()) {
+  Association* association =
+      associations_.find_association(parse_nqn(request.subsystem_nqn), request.controller_id);
+  if (association != nullptr) {
     const auto& host = association->get_host();
     if (host && host->nqn == parse_nqn(request.host_nqn) &&
         association->has_host_identifier(request)) {

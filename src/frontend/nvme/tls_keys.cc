@@ -74,12 +74,16 @@ std::optional<PreSharedKey> TlsKeyStore::find_key(std::string_view identity) con
   const auto version =
       fields[0] == kVersion0Prefix ? TlsIdentityVersion::kVersion0 : TlsIdentityVersion::kVersion1;
   std::shared_ptr<const HostIndex> hosts;
+  bool is_own_subsystem = fields[2] == kDiscoveryNqn;
   {
     const std::scoped_lock lock(mutex_);
-    if (fields[2] == subsystem_nqn_ || fields[2] == kDiscoveryNqn) hosts = hosts_;
+    is_own_subsystem |= fields[2] == subsystem_nqn_;
+    hosts = hosts_;
   }
   const HostView* host = hosts ? hosts->find_host(fields[1]) : nullptr;
-  if (host == nullptr) return std::nullopt;
+  if (host == nullptr || (!is_own_subsystem && !find_moved_subsystem(*host, fields[2]))) {
+    return std::nullopt;
+  }
   // Version 0 does not identify its key, so it gets the newest credential and the standard labels.
   for (const CredentialId credential_id : list_valid_credentials(host->record)) {
     const std::string host_secret = derive_handshake_key(

@@ -16,6 +16,18 @@ void queue_unit_attention(LogicalUnit& unit, SenseCode code) {
   codes.insert(code == SenseCode::kLogicalUnitWasReset ? codes.begin() : codes.end(), code);
 }
 
+bool needs_pool(const CommandType& type) {
+  return type.access != CommandAccess::kTarget && type.access != CommandAccess::kDescription;
+}
+
+// Each round of a move gives the destination's standby mapping another volume ID.
+bool is_unit_of_volume(const LogicalUnit& unit, VolumeId volume_id, const MappedVolume& volume) {
+  return unit.volume_id == volume_id ||
+         (unit.volume.standby_phase == proto::StandbyMapping::INCOMING &&
+          unit.volume.uuid == volume.uuid &&
+          unit.volume.port_group_offset == volume.port_group_offset);
+}
+
 // Returns the response unless the command may be executed. The order is that of SAM-5.
 std::optional<Response> check_command(Nexus& nexus, LogicalUnit& unit, const Cdb& cdb,
                                       const CommandType* type) {
@@ -37,7 +49,7 @@ std::optional<Response> check_command(Nexus& nexus, LogicalUnit& unit, const Cdb
     return Response{.status = StatusCode::kReservationConflict};
   }
   if (type->access == CommandAccess::kDescription) return std::nullopt;
-  if (const auto response = nexus.check_access_state()) return response;
+  if (const auto response = nexus.check_access_state(unit)) return response;
   if (type->access != CommandAccess::kControl && unit.volume.is_refused) {
     return make_sense_response(SenseCode::kAccessDenied);
   }
@@ -51,7 +63,8 @@ Nexus::Nexus(TargetPort& port, Transport& transport, InitiatorPort initiator)
       transport_(transport),
       initiator_(std::move(initiator)),
       port_entry_(port.nexuses_.insert(port.nexuses_.end(), this)),
-      timer_(port.get_options().clock.create_timer([this] { run_tasks(); })) {}
+      timer_(port.get_options().clock.create_timer([this] { run_tasks(); })),
+      hold_timer_(port.get_options().clock.create_timer([this] { release_held_tasks(); })) {}
 
 Nexus::~Nexus() {
   port_.nexuses_.erase(port_entry_);
@@ -59,38 +72,65 @@ Nexus::~Nexus() {
   if (!tasks_.empty()) port_.handle_aborted_task_end();
 }
 
-bool Nexus::set_volumes(const MappedVolumes& volumes) {
+Nexus::UnitChanges Nexus::set_volumes(const MappedVolumes& volumes) {
   auto former_units = std::exchange(units_, {});
+  UnitChanges changes;
   size_t kept_count = 0;
   checked_unit_count_ = addressed_unit_count_ = 0;
   for (const auto& [volume_id, volume] : volumes) {
     if (!volume.lun) continue;
     LogicalUnit& unit = units_[*volume.lun];
     const auto former = former_units.find(*volume.lun);
-    if (former == former_units.end() || former->second.volume_id != volume_id) {
+    if (former == former_units.end() || !is_unit_of_volume(former->second, volume_id, volume)) {
       unit = {volume_id, volume, {SenseCode::kResetOccurred}};
+      unit.departure_time = port_.get_options().clock.get_time();
       continue;
     }
     ++kept_count;
     unit = std::move(former->second);
     if (unit.probe.is_checked()) ++checked_unit_count_;
     if (unit.is_addressed) ++addressed_unit_count_;
-    if (unit.volume.size_bytes != volume.size_bytes) {
-      queue_unit_attention(unit, SenseCode::kCapacityChanged);
-    }
-    if (unit.volume.is_read_only != volume.is_read_only) {
-      queue_unit_attention(unit, SenseCode::kModeParametersChanged);
-    }
-    unit.volume = volume;
+    changes.has_activated_unit |= update_unit(unit, volume_id, volume);
   }
   std::erase_if(port_.holders_, [&](const auto& entry) {
-    return entry.second == this && !volumes.contains(entry.first);
+    const auto volume = volumes.find(entry.first);
+    return entry.second == this && (volume == volumes.end() || volume->second.is_standby());
   });
   if (!has_volumes_) start_probes();
-  const bool has_changed = std::exchange(has_volumes_, true) &&
+  changes.has_other_luns = std::exchange(has_volumes_, true) &&
                            (kept_count != former_units.size() || kept_count != units_.size());
-  if (has_changed) add_unit_attention(SenseCode::kReportedLunsChanged);
-  return has_changed;
+  if (changes.has_other_luns) add_unit_attention(SenseCode::kReportedLunsChanged);
+  if (!held_tasks_.empty()) hold_timer_->start(Duration::zero());
+  return changes;
+}
+
+bool Nexus::update_unit(LogicalUnit& unit, VolumeId volume_id, const MappedVolume& volume) {
+  const MappedVolume former = std::exchange(unit.volume, volume);
+  unit.volume_id = volume_id;
+  if (former.size_bytes != volume.size_bytes) {
+    queue_unit_attention(unit, SenseCode::kCapacityChanged);
+  }
+  if (former.is_read_only != volume.is_read_only) {
+    queue_unit_attention(unit, SenseCode::kModeParametersChanged);
+  }
+  if (former.standby_phase == volume.standby_phase) return false;
+  if (unit.is_departing()) {
+    unit.departure_time = port_.get_options().clock.get_time();
+  } else if (port_.get_access_state() == AccessState::kOptimized) {
+    queue_unit_attention(unit, SenseCode::kAccessStateChanged);
+  }
+  // An initiator assumes that its RESERVE(6) lasts until it is told of a reset.
+  if (port_.is_reserved(volume_id) && port_.holders_.at(volume_id) == this) {
+    queue_unit_attention(unit, SenseCode::kLogicalUnitWasReset);
+  }
+  return !volume.is_standby();
+}
+
+void Nexus::remove_usable_volumes(VolumeIds& volume_ids) const {
+  const TimePoint now = port_.get_options().clock.get_time();
+  for (const auto& [lun, unit] : units_) {
+    if (unit.is_addressed && !unit.probe.is_running(now)) volume_ids.erase(unit.volume_id);
+  }
 }
 
 void Nexus::start_probes() {
@@ -109,8 +149,11 @@ bool Nexus::has_running_probe(Duration timeout) const {
 void Nexus::update_probe(LogicalUnit& unit, const CommandType& type) {
   has_reported_luns_ |= type.execute == report_luns;
   if (unit.volume_id == 0 || type.execute == report_luns) return;
-  if (!std::exchange(unit.is_addressed, true)) ++addressed_unit_count_;
   const Clock& clock = port_.get_options().clock;
+  if (!std::exchange(unit.is_addressed, true)) {
+    ++addressed_unit_count_;
+    if (unit.volume.is_standby()) unit.probe.start(clock.get_time());
+  }
   if (type.execute == read_capacity) unit.probe.record_scan(clock.get_time());
   // A check fails during a transition, and Linux's kernel then polls with the same command.
   if (type.execute == test_unit_ready && port_.get_access_state() != AccessState::kTransitioning) {
@@ -162,11 +205,45 @@ void Nexus::start_task(Task& task, ByteSpan data) {
   task.volume_id_ = unit.volume_id;
   const CommandType* type = find_command_type(task.get_cdb());
   if (type != nullptr) update_probe(unit, *type);
-  if (const auto refusal = check_command(*this, unit, task.get_cdb(), type)) {
+  if (type != nullptr && needs_pool(*type) && is_holding_commands(unit)) {
+    hold_task(task);
+  } else if (const auto refusal = check_command(*this, unit, task.get_cdb(), type)) {
     task.complete(*refusal);
   } else {
     type->execute(task, unit, data);
   }
+}
+
+void Nexus::hold_task(Task& task) {
+  if (task.is_aborted()) {
+    task.complete();
+    return;
+  }
+  task.stage_ = Task::Stage::kHeld;
+  task.prepared_data_.reset();
+  held_tasks_.push_back(&task);
+  hold_timer_->start(Duration::zero());
+}
+
+bool Nexus::is_holding_commands(const LogicalUnit& unit) const {
+  return unit.is_departing() && port_.get_access_state() == AccessState::kOptimized &&
+         port_.get_options().clock.get_time() < unit.departure_time + TargetPort::kMaxHoldTime;
+}
+
+void Nexus::release_held_tasks() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+  for (Task* task : std::exchange(held_tasks_, {})) {
+    LogicalUnit& unit = get_unit(task->command_.lun_field);
+    if (is_holding_commands(unit)) {
+      held_tasks_.push_back(task);
+    } else if (unit.volume_id == 0) {
+      task->complete(SenseCode::kLunNotSupported);
+    } else {
+      task->complete(check_access_state(unit).value_or(Response{.status = StatusCode::kBusy}));
+    }
+  }
+  transport_.get_account().update_output();
+  if (!held_tasks_.empty()) hold_timer_->start(kPollInterval);
 }
 
 void Nexus::continue_task(Task& task, Callback<> continuation) {
@@ -240,7 +317,8 @@ void Nexus::abort_tasks(absl::FunctionRef<bool(const Task&)> is_selected, const 
       has_request = true;
       continue;
     }
-    std::erase(task.stage_ == Task::Stage::kWaiting ? waiting_tasks_ : continuing_tasks_, &task);
+    for (auto* queue : {&waiting_tasks_, &continuing_tasks_, &held_tasks_})
+      std::erase(*queue, &task);
     task.complete();
   }
   if (has_request) transport_.cancel_requests();
@@ -292,8 +370,15 @@ SenseCode Nexus::take_unit_attention(LogicalUnit& unit) {
   return code;
 }
 
-std::optional<Response> Nexus::check_access_state() const {
-  const AccessState state = port_.get_access_state();
+AccessState Nexus::get_access_state(const LogicalUnit& unit) const {
+  if (!unit.volume.is_standby()) return port_.get_access_state();
+  return unit.is_departing() && port_.get_access_state() != AccessState::kStandby
+             ? AccessState::kTransitioning
+             : AccessState::kStandby;
+}
+
+std::optional<Response> Nexus::check_access_state(const LogicalUnit& unit) const {
+  const AccessState state = get_access_state(unit);
   if (state == AccessState::kOptimized) return std::nullopt;
   return make_sense_response(state == AccessState::kStandby ? SenseCode::kStandbyState
                                                             : SenseCode::kStateTransition);
@@ -301,7 +386,7 @@ std::optional<Response> Nexus::check_access_state() const {
 
 std::optional<Response> Nexus::check_capacity(LogicalUnit& unit) {
   unit.has_withheld_capacity = !port_.get_options().pool.is_view_current();
-  return unit.has_withheld_capacity ? check_access_state() : std::nullopt;
+  return unit.has_withheld_capacity ? check_access_state(unit) : std::nullopt;
 }
 
 proto::Registrant Nexus::get_registrant() const {

@@ -54,8 +54,12 @@ class Nexus {
   // Requires that the pool will send no reply for a task.
   ~Nexus();
 
-  // Returns true if the set of LUNs has changed since an earlier call.
-  bool set_volumes(const MappedVolumes& volumes);
+  struct UnitChanges {
+    bool has_other_luns = false;      // Than at an earlier call.
+    bool has_activated_unit = false;  // A volume has moved into the pool.
+  };
+
+  UnitChanges set_volumes(const MappedVolumes& volumes);
   // Requires that no task has the command's tag. payload may be borrowed, and may be a
   // PreparedWrite only for the request of find_single_write().
   void execute_command(const Command& command, RequestPayload payload);
@@ -90,13 +94,20 @@ class Nexus {
     return !units_.empty() && checked_unit_count_ == units_.size();
   }
 
+  // Removes from volume_ids those whose units the host has added to its multipath devices.
+  void remove_usable_volumes(VolumeIds& volume_ids) const;
+
   // For all logical units, or for those of some volumes.
   void add_unit_attention(SenseCode code, const VolumeIds* volume_ids = nullptr);
   void clear_unit_attention(SenseCode code);
   // Returns kNone if the unit has none.
   SenseCode take_unit_attention(LogicalUnit& unit);
+  // See hold_task().
+  [[nodiscard]] bool is_holding_commands(const LogicalUnit& unit) const;
+  // Differs from the port's while the unit's volume moves.
+  [[nodiscard]] AccessState get_access_state(const LogicalUnit& unit) const;
   // Returns the response to a command that needs the pool, unless the port can execute it.
-  [[nodiscard]] std::optional<Response> check_access_state() const;
+  [[nodiscard]] std::optional<Response> check_access_state(const LogicalUnit& unit) const;
   // Returns the response to a command that reports the unit's size, if that may be out of date.
   std::optional<Response> check_capacity(LogicalUnit& unit);
 
@@ -121,6 +132,12 @@ class Nexus {
   [[nodiscard]] bool can_start(const Task& task) const;
   [[nodiscard]] bool has_running_probe(Duration timeout) const;
   void update_probe(LogicalUnit& unit, const CommandType& type);
+  // For a unit that keeps its LUN. Returns true if its standby mapping has become a mapping.
+  bool update_unit(LogicalUnit& unit, VolumeId volume_id, const MappedVolume& volume);
+  // A host that finds no path with I/O fails it, or waits for its next path check. So the commands
+  // of a volume that has left the pool wait until its destination serves it.
+  void hold_task(Task& task);
+  void release_held_tasks();
   void start_task(Task& task, ByteSpan data);
   void continue_task(Task& task, Callback<> continuation);
   void finish_task(Task& task, const Response& response);
@@ -140,9 +157,11 @@ class Nexus {
   absl::node_hash_map<uint32_t, Task> tasks_;  // By tag.
   std::deque<Task*> waiting_tasks_;            // In the order of their arrival.
   std::deque<Task*> continuing_tasks_;
+  std::deque<Task*> held_tasks_;
   bool has_running_ordered_task_ = false;
   std::list<std::pair<AbortToken::weak_type, Callback<>>> abort_callbacks_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> hold_timer_;
 };
 
 }  // namespace pairstore::scsi

@@ -14,8 +14,13 @@ constexpr std::array<uint8_t, 7> kTypeCodes{0, 1, 3, 5, 6, 7, 8};
 
 uint8_t get_reservation_action(const Task& task) { return task.get_cdb().get_byte(1) & 0x1fU; }
 
-// SPC-4 makes both commands conflict with any RESERVE(6), also with the sender's own.
-bool refuse_if_reserved(Task& task) {
+// SPC-4 makes both commands conflict with any RESERVE(6), also with the sender's own. The
+// reservation of a unit in standby is in another pool.
+bool refuse_if_unavailable(Task& task, const LogicalUnit& unit) {
+  if (unit.volume.is_standby()) {
+    task.complete(task.get_nexus().check_access_state(unit).value());
+    return true;
+  }
   if (!task.get_nexus().get_port().is_reserved(task.get_volume_id())) return false;
   task.complete({.status = StatusCode::kReservationConflict});
   return true;
@@ -112,8 +117,8 @@ void submit_change(Task& task, ReservationCommand command) {
 
 }  // namespace
 
-void read_persistent_reservation(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
-  if (refuse_if_reserved(task)) return;
+void read_persistent_reservation(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
+  if (refuse_if_unavailable(task, unit)) return;
   fetch_reservation(task, [&task](const Reservation& reservation) {
     task.complete(build_reservation_reply(get_reservation_action(task), reservation),
                   task.get_cdb().get_field(7, 2));
@@ -125,7 +130,7 @@ void change_persistent_reservation(Task& task, LogicalUnit& unit, ByteSpan data)
   constexpr uint8_t kRegisterAndIgnoreKey = 6;
   constexpr uint8_t kSpecifyPortsFlag = 0x08;
   constexpr uint8_t kAllPortsFlag = 0x04;
-  if (refuse_if_reserved(task)) return;
+  if (refuse_if_unavailable(task, unit)) return;
   const Cdb& cdb = task.get_cdb();
   const uint64_t list_size = cdb.get_field(5, 4);
   task.set_data_out_size(list_size);

@@ -50,7 +50,7 @@ void request_sense(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   }
   Nexus& nexus = task.get_nexus();
   Response sense = make_sense_response(nexus.take_unit_attention(unit));
-  if (sense.sense_code == SenseCode::kNone) sense = nexus.check_access_state().value_or(sense);
+  if (sense.sense_code == SenseCode::kNone) sense = nexus.check_access_state(unit).value_or(sense);
   if (unit.volume_id == 0) sense = make_sense_response(SenseCode::kLunNotSupported);
   task.complete(encode_sense(sense), cdb.get_byte(4));
 }
@@ -72,7 +72,7 @@ void report_luns(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
                                    cdb.get_field(6, 4));
 }
 
-void report_port_groups(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
+void report_port_groups(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   constexpr uint8_t kSupportedStates = 0x85;  // Transitioning, standby and optimized.
   constexpr uint8_t kImplicitlyAltered = 2;
   const Cdb& cdb = task.get_cdb();
@@ -88,12 +88,18 @@ void report_port_groups(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
   }
   const TargetPort& port = task.get_nexus().get_port();
   // Linux applies the report to the other group too, so only an owner may deny that it works.
-  const AccessState own_state = port.get_access_state();
-  const AccessState partner_state =
-      own_state == AccessState::kOptimized ? AccessState::kStandby : AccessState::kOptimized;
+  const bool is_owner = port.get_access_state() == AccessState::kOptimized;
+  const AccessState partner_state = is_owner ? AccessState::kStandby : AccessState::kOptimized;
+  // Linux would wait 2 s before it asks a port in transition again. The held commands suffice.
+  const AccessState own_state = task.get_nexus().is_holding_commands(unit)
+                                    ? AccessState::kOptimized
+                                    : task.get_nexus().get_access_state(unit);
   for (uint16_t id = 1; id <= kControllerCount; ++id) {
+    // The owner's partner may not know yet that a move has changed the owner's state.
+    if (id != port.get_id() && !is_owner && unit.volume.is_standby()) continue;
     list.append_field(1, std::to_underlying(id == port.get_id() ? own_state : partner_state));
-    list.append_field(1, kSupportedStates).append_field(2, id).append_field(2, kImplicitlyAltered);
+    list.append_field(1, kSupportedStates).append_field(2, unit.volume.port_group_offset + id);
+    list.append_field(2, kImplicitlyAltered);
     list.append_field(2, 1).append_field(4, id);  // Its one port.
   }
   task.complete(list.set_length_field(0, 4), cdb.get_field(6, 4));

@@ -6,8 +6,6 @@
 namespace pairstore::scsi {
 namespace {
 
-// Below the 5 s after which ESXi aborts a command of its path probe.
-constexpr Duration kMaxHoldTime = std::chrono::seconds(3);
 constexpr Duration kTransitionPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -96,9 +94,14 @@ void TargetPort::handle_persistent_reservation_event(const PersistentReservation
   if (event.kind == kReservationReleased) code = SenseCode::kReservationsReleased;
   if (event.kind == kReservationPreempted) code = SenseCode::kReservationsPreempted;
   if (event.aborts_writes) abort_initiator_writes(event);
-  if (event.registrant.target_port_id() != get_id()) return;
+  const proto::Registrant& registrant = event.registrant;
   for (Nexus* nexus : nexuses_) {
-    if (nexus->get_initiator_port_name() != event.registrant.initiator_port_name()) continue;
+    const bool is_registrant =
+        registrant.has_moved()
+            ? nexus->initiator_.initiator_id == registrant.initiator_id()
+            : registrant.target_port_id() == get_id() &&
+                  nexus->get_initiator_port_name() == registrant.initiator_port_name();
+    if (!is_registrant) continue;
     const VolumeIds volume_ids{event.volume_id};
     nexus->add_unit_attention(code, &volume_ids);
     if (!event.aborts_commands) continue;

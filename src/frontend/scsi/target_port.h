@@ -20,6 +20,8 @@ class TargetPort {
  public:
   // A port that knows of no owner for this long reports kStandby.
   static constexpr std::chrono::seconds kMaxTransitionTime{60};
+  // Below the 5 s after which ESXi aborts a command of its path probe.
+  static constexpr Duration kMaxHoldTime = std::chrono::seconds(3);
 
   struct Options {
     Clock& clock;
@@ -39,7 +41,7 @@ class TargetPort {
   // True at the start of a transition. Hosts poll a transitioning port only every few seconds, so
   // their commands rather wait for its end.
   [[nodiscard]] bool is_holding_commands() const { return is_holding_commands_; }
-  // The relative target port identifier, which is also that of its group.
+  // The relative target port identifier. A unit adds its port_group_offset for that of the group.
   [[nodiscard]] uint16_t get_id() const { return options_.controller_index + 1; }
   [[nodiscard]] const Options& get_options() const { return options_; }
 

@@ -72,7 +72,8 @@ void Task::submit_fallible_step(HostRequest request, ByteSpan payload,
   charge_memory();  // The later steps have no reservation.
   nexus_.transport_.get_account().record_progress(request.length);
   auto on_reply = [this, on_result = std::move(on_result)](const Result<ByteSpan>& result) mutable {
-    if (!result && result.error().code == ErrorCode::kNotOwner) {
+    if (!result &&
+        (result.error().code == ErrorCode::kNotOwner || result.error().code == ErrorCode::kMoved)) {
       handle_error(result.error());
       return;
     }
@@ -99,13 +100,18 @@ void Task::charge_memory() {
 }
 
 void Task::handle_error(const Error& error) {
+  if (error.code == ErrorCode::kMoved) {
+    nexus_.hold_task(*this);
+    return;
+  }
   if (error.code != ErrorCode::kNotOwner) {
     complete(translate_error(error));
     return;
   }
   // A continuation runs only once the port has stopped holding commands.
   nexus_.continue_task(*this, [this] {
-    complete(nexus_.check_access_state().value_or(Response{.status = StatusCode::kBusy}));
+    complete(nexus_.check_access_state(nexus_.get_unit(command_.lun_field))
+                 .value_or(Response{.status = StatusCode::kBusy}));
   });
 }
 

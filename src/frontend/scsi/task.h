@@ -30,6 +30,9 @@ struct Command {
 // A volume as one nexus sees it.
 struct LogicalUnit {
   [[nodiscard]] uint64_t get_sector_count() const { return volume.size_bytes / kSectorSize; }
+  [[nodiscard]] bool is_departing() const {
+    return volume.standby_phase == proto::StandbyMapping::DEPARTING;
+  }
 
   VolumeId volume_id = 0;  // 0 stands for a LUN without a volume.
   MappedVolume volume;
@@ -37,6 +40,7 @@ struct LogicalUnit {
   PathProbe probe;
   bool has_withheld_capacity = false;  // See Nexus::check_capacity().
   bool is_addressed = false;           // The host has sent it a command other than REPORT LUNS.
+  TimePoint departure_time;            // When its standby_phase became DEPARTING.
 };
 
 // A command from its arrival to its response. Each function that completes the task or submits a
@@ -73,7 +77,7 @@ class Task {
   void submit_write(HostRequest request, ByteSpan data);
   // The same, but on success the event loop calls on_success, which must continue the task.
   void submit_step(HostRequest request, ByteSpan payload, Callback<ByteSpan> on_success);
-  // The same, but on_result also gets every error other than kNotOwner.
+  // The same, but on_result also gets every error other than kNotOwner and kMoved.
   void submit_fallible_step(HostRequest request, ByteSpan payload,
                             Callback<const Result<ByteSpan>&> on_result);
 
@@ -85,6 +89,7 @@ class Task {
     kAllocating,  // Waits in allocate_buffer().
     kExecuting,   // A request is in the pool, or the handler is running.
     kContinuing,  // Has a continuation for the event loop.
+    kHeld,        // See Nexus::hold_task().
   };
 
   [[nodiscard]] bool is_aborted() const { return !abort_tokens_.empty(); }

@@ -1,5 +1,6 @@
 #include "host/initiator/iscsi_initiator.h"
 
+#include <absl/strings/numbers.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -123,6 +124,42 @@ Status connect_iscsi_path(const ClusterConfig& host_file, const IscsiPath& path)
                       path.portal.to_string());
   }
   return clear_recovery_timeout(*session_directory);
+}
+
+std::vector<ScsiDevice> list_scsi_devices(const IscsiPath& path) {
+  constexpr std::string_view kDesignatorPrefix = "naa.";
+  std::vector<ScsiDevice> devices;
+  const std::optional<std::filesystem::path> session_directory = find_session_directory(path);
+  if (!session_directory) return devices;
+  std::error_code error;
+  // A device is at targetH:C:T/H:C:T:LUN.
+  for (std::filesystem::recursive_directory_iterator entry(*session_directory / "device", error),
+       end;
+       entry != end; entry.increment(error)) {
+    if (entry.depth() == 0) continue;
+    entry.disable_recursion_pending();
+    const std::string name = entry->path().filename();
+    const std::string wwid = read_trimmed_text(entry->path() / "wwid");
+    uint32_t lun = 0;
+    if (wwid.starts_with(kDesignatorPrefix) &&
+        absl::SimpleAtoi(name.substr(name.rfind(':') + 1), &lun)) {
+      // Linux shows a LUN above 255 with the bits of flat space addressing.
+      devices.push_back({entry->path(), lun & 0x3fffU, wwid.substr(kDesignatorPrefix.size())});
+    }
+  }
+  return devices;
+}
+
+Status delete_scsi_device(const ScsiDevice& device) {
+  const std::filesystem::path path = device.directory / "delete";
+  if (std::ofstream(path) << "1" << std::flush) return {};
+  return make_errno_error("write", path.string());
+}
+
+Status disconnect_iscsi_path(const IscsiPath& path) {
+  if (!find_session_directory(path)) return {};
+  const Status status = run_node_operation(path, "--logout");
+  return status ? run_node_operation(path, "--op=delete") : status;
 }
 
 }  // namespace pairstore

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <filesystem>
+#include <fstream>
+#include <map>
 
 #include "base/logger.h"
 #include "host/initiator/nvme_keyring.h"
@@ -29,19 +31,26 @@ std::string format_portal_options(const Address& portal) {
   return fmt::format("traddr={},trsvcid={}", portal.host, portal.port);
 }
 
+// Returns the sysfs directories of the driver's controllers for portal, by subsystem NQN.
+std::multimap<std::string, std::filesystem::path> list_controllers(const Address& portal) {
+  const std::string address_prefix = format_portal_options(portal) + ",";
+  std::multimap<std::string, std::filesystem::path> directories;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(kControllerDirectory, error), end; entry != end;
+       entry.increment(error)) {
+    if ((read_trimmed_text(entry->path() / "address") + ",").starts_with(address_prefix)) {
+      directories.emplace(read_trimmed_text(entry->path() / "subsysnqn"), entry->path());
+    }
+  }
+  return directories;
+}
+
 // Returns the state of the driver's controller for the path, and prefers "live" if it has several.
 std::optional<std::string> find_path_state(const std::string& subsystem_nqn,
                                            const Address& portal) {
-  const std::string address_prefix = format_portal_options(portal) + ",";
   std::optional<std::string> state;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(kControllerDirectory, error), end;
-       entry != end && state != "live"; entry.increment(error)) {
-    const std::filesystem::path& directory = entry->path();
-    if (read_trimmed_text(directory / "subsysnqn") == subsystem_nqn &&
-        (read_trimmed_text(directory / "address") + ",").starts_with(address_prefix)) {
-      state = read_trimmed_text(directory / "state");
-    }
+  for (const auto& [nqn, directory] : list_controllers(portal)) {
+    if (nqn == subsystem_nqn && state != "live") state = read_trimmed_text(directory / "state");
   }
   return state;
 }
@@ -121,6 +130,22 @@ Status connect_nvme_path(const NvmeIdentity& identity, const ClusterConfig& host
   return make_error(ErrorCode::kUnavailable, "the path to {} is in the state '{}'{}",
                     portal.to_string(), *state,
                     identity.has_tls && !tls_status ? "; " + tls_status.error().message : "");
+}
+
+std::set<std::string> list_connected_subsystems(const Address& portal) {
+  std::set<std::string> nqns;
+  for (const auto& [nqn, directory] : list_controllers(portal)) nqns.insert(nqn);
+  return nqns;
+}
+
+Status disconnect_nvme_path(const std::string& subsystem_nqn, const Address& portal) {
+  for (const auto& [nqn, directory] : list_controllers(portal)) {
+    const std::filesystem::path path = directory / "delete_controller";
+    if (nqn == subsystem_nqn && !(std::ofstream(path) << "1" << std::flush)) {
+      return make_errno_error("write", path.string());
+    }
+  }
+  return {};
 }
 
 }  // namespace pairstore

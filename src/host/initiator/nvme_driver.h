@@ -1,6 +1,8 @@
 // Linux's NVMe/TCP driver, through /dev/nvme-fabrics and sysfs. Every function blocks.
 #pragma once
 
+#include <set>
+
 #include "config/cluster_config.h"
 
 namespace pairstore {
@@ -26,5 +28,10 @@ Result<NvmeIdentity> load_nvme_identity();
 // It uses TLS if the driver has it and tlshd runs.
 Status connect_nvme_path(const NvmeIdentity& identity, const ClusterConfig& host_config,
                          const std::string& subsystem_nqn, const Address& portal);
+
+// Returns the NQNs of the subsystems to which the driver has a path through portal.
+std::set<std::string> list_connected_subsystems(const Address& portal);
+// Blocks. The driver shuts the path's controller down in order, if it can reach it.
+Status disconnect_nvme_path(const std::string& subsystem_nqn, const Address& portal);
 
 }  // namespace pairstore

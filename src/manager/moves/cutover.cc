@@ -10,9 +10,13 @@ namespace {
 constexpr Duration kHoldDuration = std::chrono::milliseconds(150);
 // After this many expired holds the pools are too slow for that pause, and each hold is longer.
 constexpr int kShortHoldCount = 8;
+// After this many, each one halves the hosts' write rate, so that less is left for the next.
+constexpr int kUnlimitedHoldCount = 4;
+constexpr uint64_t kFirstWriteLimit = 4 * kMiB;  // In bytes per second.
 constexpr Duration kDelayAfterExpiredHold = std::chrono::milliseconds(500);
 // A hold follows a pass that is this short.
 constexpr Duration kFinalPassDuration = kHoldDuration / 5;
+constexpr Duration kPathPollInterval = std::chrono::milliseconds(250);
 // Keeps a command below kMaxCommandSize.
 constexpr int kMaxIdsPerCommand = 1000;
 
@@ -23,18 +27,34 @@ Task<Status> Cutover::catch_up_and_commit() {
   if (preparation) preparation = co_await prepare_pools();
   if (!preparation) co_return preparation;
   for (int expired_count = 0;; ++expired_count) {
-    Status status = co_await log_copier_.catch_up(kFinalPassDuration);
+    const Status status = co_await catch_up_and_wait_for_paths();
+    if (!status) co_return status;
+    const Duration hold_duration = kHoldDuration * std::max(1, expired_count + 2 - kShortHoldCount);
+    const Result<bool> is_committed =
+        co_await hold_and_commit(hold_duration, expired_count < kUnlimitedHoldCount);
+    if (!is_committed) co_return forward_error(is_committed);
+    if (*is_committed) co_return Status();
+    record_probe("move.hold_expired");
+    if (expired_count >= kUnlimitedHoldCount) context_.lower_write_limit(kFirstWriteLimit);
+    co_await sleep_for(context_.clock, kDelayAfterExpiredHold);
+  }
+}
+
+Task<Status> Cutover::catch_up_and_wait_for_paths() {
+  while (true) {
+    Status status = co_await paths_.read_source_hosts();
+    if (status) status = co_await log_copier_.catch_up(kFinalPassDuration);
     if (status && log_copier_.has_snapshot_changes()) {
       status = co_await copy_snapshot_changes();
       if (status) status = co_await log_copier_.catch_up(kFinalPassDuration);
     }
     if (!status) co_return status;
-    const Duration hold_duration = kHoldDuration * std::max(1, expired_count + 2 - kShortHoldCount);
-    const Result<bool> is_committed = co_await hold_and_commit(hold_duration);
-    if (!is_committed) co_return forward_error(is_committed);
-    if (*is_committed) co_return Status();
-    record_probe("move.hold_expired");
-    co_await sleep_for(context_.clock, kDelayAfterExpiredHold);
+    const Result<bool> is_ready = co_await paths_.check_destination();
+    if (!is_ready) co_return forward_error(is_ready);
+    if (*is_ready) co_return Status();
+    // The wait has no bound. The next pass limits the hosts again if it needs to.
+    context_.progress.set_write_bytes_per_second(0);
+    co_await sleep_for(context_.clock, kPathPollInterval);
   }
 }
 
@@ -80,7 +100,7 @@ Task<Status> Cutover::copy_snapshot_changes() {
   co_return co_await add_destination_ids();
 }
 
-Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration) {
+Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_comparisons) {
   const auto listing = co_await context_.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
 
@@ -102,6 +122,8 @@ Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration) {
     proto::MoveCommand::CommitExport& commit = *command.mutable_commit_export() = commit_;
     commit.set_destination_client_id(listing->last_client_id());
     commit.set_log_position(log_copier_.get_log_position());
+    commit.set_host_digest(paths_.get_host_digest());
+    commit.set_awaits_comparisons(awaits_comparisons && has_standby_mappings());
     const Status status = co_await context_.source.execute_command(command);
     if (status) co_return true;
     if (status.error().code != ErrorCode::kFailedPrecondition) co_return forward_error(status);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "manager/moves/path_preparation.h"
 #include "manager/moves/write_log_copier.h"
 
 namespace pairstore {
@@ -9,12 +10,13 @@ namespace pairstore {
 class Cutover {
  public:
   Cutover(MoveContext& context, const ImageMap& images, WriteLogCopier& log_copier)
-      : context_(context), images_(images), log_copier_(log_copier) {}
+      : context_(context), images_(images), log_copier_(log_copier), paths_(context) {}
 
   // Fails with kNotFound if the source has lost the write log, so that a new round is needed.
   Task<Status> catch_up_and_commit();
 
   [[nodiscard]] TimePoint get_hold_time() const { return hold_time_; }
+  [[nodiscard]] bool has_standby_mappings() const { return paths_.get_host_digest() != 0; }
 
  private:
   // Makes the source remember that it may have committed, and the destination the images' IDs,
@@ -23,12 +25,15 @@ class Cutover {
   // Gives the source the images' IDs that it lacks, or below feature level 3 puts all into commit_.
   Task<Status> add_destination_ids();
   Task<Status> copy_snapshot_changes();
+  // Copies the logged changes until few remain, and every stock host can switch to the destination.
+  Task<Status> catch_up_and_wait_for_paths();
   // Returns false if the hold has expired before the commit.
-  Task<Result<bool>> hold_and_commit(Duration hold_duration);
+  Task<Result<bool>> hold_and_commit(Duration hold_duration, bool awaits_comparisons);
 
   MoveContext& context_;
   const ImageMap& images_;
   WriteLogCopier& log_copier_;
+  PathPreparation paths_;
   proto::MoveCommand::CommitExport commit_;
   std::set<VolumeId> added_item_ids_;
   TimePoint hold_time_;

@@ -16,6 +16,8 @@ constexpr bool is_converging(uint64_t previous_bytes, uint64_t bytes) {
 
 // What the steps of one run_move() share.
 struct MoveContext {
+  static constexpr uint64_t kMinWriteRate = 64 * kKiB;  // In bytes per second.
+
   MoveContext(Runtime& runtime, Move running_move)
       : clock(runtime),
         move(std::move(running_move)),
@@ -33,7 +35,13 @@ struct MoveContext {
   // Limits the hosts to half of the rate at which the mover has just copied, from the next report.
   void slow_hosts(uint64_t copied_bytes, Duration duration) {
     const double rate = static_cast<double>(copied_bytes) / to_seconds(duration + Duration(1));
-    progress.set_write_bytes_per_second(std::max(static_cast<uint64_t>(rate / 2), kMiB));
+    progress.set_write_bytes_per_second(std::max(static_cast<uint64_t>(rate / 2), kMinWriteRate));
+  }
+  // Halves that limit, which is then at most max_bytes_per_second.
+  void lower_write_limit(uint64_t max_bytes_per_second) {
+    const uint64_t rate = progress.write_bytes_per_second();
+    progress.set_write_bytes_per_second(std::clamp(rate == 0 ? max_bytes_per_second : rate / 2,
+                                                   kMinWriteRate, max_bytes_per_second));
   }
 
   Task<> close_sessions() {
@@ -45,6 +53,7 @@ struct MoveContext {
   Clock& clock;
   Move move;
   NameSet volume_names;
+  bool ignores_host_paths = false;  // See MoveExport.
   FeatureLevel source_level = kFirstFeatureLevel;
   FeatureLevel destination_level = kFirstFeatureLevel;
   MoveEndpoint source;

@@ -24,13 +24,18 @@ class MoveEndpoint {
   void set_feature_level(FeatureLevel level) {
     protocol_version_ = supports_feature(level, Feature::kSafeReverts) ? kMoveProtocolVersion
                                                                        : kLiveCopyProtocolVersion;
+    serves_stock_hosts_ = supports_feature(level, Feature::kStandbyMappings);
   }
+  [[nodiscard]] bool serves_stock_hosts() const { return serves_stock_hosts_; }
 
   Task<Status> execute_command(proto::MoveCommand move_command,
                                std::optional<uint64_t> catalog_generation = std::nullopt) {
     move_command.set_move_id(move_id_);
     move_command.set_round(round_);
     move_command.set_protocol_version(protocol_version_);
+    move_command.set_serves_stock_hosts(serves_stock_hosts_ && (move_command.has_begin_export() ||
+                                                                move_command.has_start_round() ||
+                                                                move_command.has_commit_export()));
     proto::Command command;
     *command.mutable_move() = std::move(move_command);
     if (catalog_generation) command.set_expected_catalog_generation(*catalog_generation);
@@ -56,6 +61,7 @@ class MoveEndpoint {
   uint64_t move_id_;
   uint64_t round_ = 0;
   uint32_t protocol_version_ = kLiveCopyProtocolVersion;
+  bool serves_stock_hosts_ = false;
 };
 
 }  // namespace pairstore

@@ -47,6 +47,12 @@ Task<Result<bool>> resolve_cutover(MoveContext& context, const MoveExport& state
   if (is_activated(state, *destination)) {
     status = co_await resume_import(context, *destination);
     if (!status) co_return forward_error(status);
+    if (state.has_standby_mappings()) {
+      record_probe("move.path_release_requested");
+      command.mutable_release_paths();
+      // If this fails, finish_export has the same effect on hosts.
+      std::ignore = co_await context.source.execute_command(command);
+    }
     co_return true;
   }
 

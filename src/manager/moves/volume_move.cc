@@ -121,6 +121,7 @@ class Mover {
       if (status) {
         state->set_state(MoveExport::COMMITTED);
         state->set_is_prepared(true);
+        state->set_has_standby_mappings(has_standby_mappings_);
       } else {
         state = co_await read_export();
         if (state && state->state() == MoveExport::COPYING) co_return forward_error(status);
@@ -167,6 +168,7 @@ class Mover {
   // Succeeds if it has committed. Cancels the move after an error that a retry would repeat.
   Task<Status> copy_or_cancel(const MoveExport& state) {
     round_ = state.round();
+    context_.ignores_host_paths = state.ignores_host_paths();
     context_.volume_names = {state.volume_names().begin(), state.volume_names().end()};
     context_.progress.set_copied_bytes(state.progress().copied_bytes());
     context_.progress.set_total_bytes(state.progress().total_bytes());
@@ -223,7 +225,13 @@ class Mover {
     const TimePoint start_time = context_.clock.get_time();
     const uint64_t initial_bytes = context_.progress.copied_bytes();
     Status status = co_await start_round();
+    // A move that its hosts cannot follow ends before its copy.
+    if (status && !context_.destination.serves_stock_hosts()) {
+      PathPreparation paths(context_);
+      status = co_await paths.read_source_hosts();
+    }
     if (!status) co_return status;
+    context_.progress.clear_awaited_host_names();
     context_.copier.limit_rate(state.max_bytes_per_second());
     Result<ImageMap> images = co_await build_images(context_);
     if (!images) co_return forward_error(images);
@@ -235,6 +243,7 @@ class Mover {
     Cutover cutover(context_, *images, log_copier);
     if (status) status = co_await cutover.catch_up_and_commit();
     if (status) hold_time_ = cutover.get_hold_time();
+    has_standby_mappings_ = cutover.has_standby_mappings();
     const uint64_t round_bytes = context_.progress.copied_bytes() - initial_bytes;
     if (log_copier.has_log_overflowed() &&
         !is_converging(std::exchange(previous_round_bytes_, round_bytes), round_bytes)) {
@@ -309,6 +318,7 @@ class Mover {
   std::optional<uint64_t> started_round_;  // The last that the source has accepted from this mover.
   uint64_t previous_round_bytes_ = UINT64_MAX;
   std::optional<TimePoint> hold_time_;
+  bool has_standby_mappings_ = false;
 };
 
 Task<Status> begin_export(MoveEndpoint& source, MoveCommand command, std::vector<NameList> pages,
@@ -390,6 +400,8 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
     move.warning += (move.warning.empty() ? "" : "; ") + describe_wait(*activation);
   }
   const FeatureLevel level = get_feature_level(*listing);
+  source.set_feature_level(level);
+  begin.set_ignores_host_paths(request.ignores_host_paths && source.serves_stock_hosts());
   const auto pages = divide_names(names, move.source, level);
   if (!pages) co_return forward_error(pages);
   if (supports_feature(level, Feature::kPagedMoves))

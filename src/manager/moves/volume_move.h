@@ -24,6 +24,7 @@ struct MoveRequest {
   uint64_t id = 0;                        // Of a new move. 0 selects a random one.
   // The source refuses the move with kStaleRequest if it has another.
   std::optional<uint64_t> catalog_generation;
+  bool ignores_host_paths = false;  // See MoveCommand.BeginExport.
 };
 
 // Selects one move, or with a move_id of 0 every move of a pool that has not ended.

@@ -37,6 +37,8 @@ Json describe_move(const PoolLocator& source, const MoveExport& move) {
           {"copied_bytes", progress.copied_bytes()},
           {"total_bytes", progress.total_bytes()},
           {"write_limit_bytes_per_second", progress.write_bytes_per_second()},
+          {"awaited_hosts",
+           std::vector(progress.awaited_host_names().begin(), progress.awaited_host_names().end())},
           {"cutover_ms", static_cast<double>(progress.cutover_microseconds()) / 1000},
           {"cancel_reason", move.cancel_reason()}};
 }
@@ -204,7 +206,8 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   MoveRequest parameters{
       .volume_names = body.read_strings("volumes"),
-      .max_bytes_per_second = body.read_count("max_bytes_per_second").value_or(0)};
+      .max_bytes_per_second = body.read_count("max_bytes_per_second").value_or(0),
+      .ignores_host_paths = body.read_boolean("ignore_host_paths").value_or(false)};
   const std::string target_name = body.read_string("to");
   const std::string source_pair_name = body.read_string("from");
   const std::string scope_name = body.read_string("with_group");

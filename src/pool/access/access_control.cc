@@ -20,6 +20,11 @@ Status AccessControl::load(const proto::PoolMetadata& metadata) {
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
   mapping_count_ = 0;
+  target_identities_.clear();
+  standby_mappings_.clear();
+  for (const proto::StandbyMapping& standby : state.standby_mappings()) {
+    standby_mappings_[standby.host_name()][standby.volume_id()] = standby;
+  }
   lun_allocators_.clear();
   for (const auto& cursor : state.lun_cursors())
     lun_allocators_.emplace(cursor.host_name(), cursor);
@@ -50,6 +55,9 @@ void AccessControl::save_attributes(proto::AccessState& state) const {
     allocator.save(cursor);
   }
   state.set_last_volume_id_without_nguid(last_volume_id_without_nguid_);
+  for (const auto& [host_name, mappings] : standby_mappings_) {
+    for (const auto& [volume_id, standby] : mappings) *state.add_standby_mappings() = standby;
+  }
 }
 
 void AccessControl::save_volume(VolumeId volume_id, proto::PoolMetadata& page) const {
@@ -87,6 +95,9 @@ proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id,
   }
   const auto mappings = mappings_by_volume_.find(volume_id);
   if (mappings == mappings_by_volume_.end()) return access;
+  if (target_identities_.contains(volume_id)) {
+    *access.mutable_target_identity() = target_identities_.at(volume_id);
+  }
   for (const auto& [host_name, options] : mappings->second) {
     proto::VolumeAccess::Mapping& mapping = *access.add_mappings();
     mapping.set_host_name(host_name);
@@ -212,6 +223,9 @@ void AccessControl::load_volume(VolumeId volume_id, const proto::VolumeAccess& a
                             ? std::optional<uint16_t>(mapping.lun())
                             : std::nullopt,
                  .generation = mapping.generation()});
+  }
+  if (access.has_target_identity() && !mappings_by_volume_[volume_id].empty()) {
+    target_identities_[volume_id] = access.target_identity();
   }
 }
 

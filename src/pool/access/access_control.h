@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 
@@ -23,6 +24,8 @@ struct MappingOptions {
 
   [[nodiscard]] bool excludes_sharing() const { return !is_read_only && !allows_duplicate_writes; }
 };
+
+using HostStandbyMappings = std::map<VolumeId, proto::StandbyMapping>;
 
 // Which host may read and write which volume. It changes only through journal records.
 class AccessControl {
@@ -63,6 +66,22 @@ class AccessControl {
   [[nodiscard]] std::optional<uint16_t> find_lun(CredentialId credential_id,
                                                  VolumeId volume_id) const;
   [[nodiscard]] size_t count_retired_luns(const std::string& host_name) const;
+  // By host name. No element is empty.
+  [[nodiscard]] const std::map<std::string, HostStandbyMappings>& get_standby_mappings() const {
+    return standby_mappings_;
+  }
+  [[nodiscard]] const HostStandbyMappings& get_standby_mappings(const std::string& host_name) const;
+  [[nodiscard]] const std::map<VolumeId, proto::TargetIdentity>& get_target_identities() const {
+    return target_identities_;
+  }
+  // Empty unless the volume has moved here under a stock host.
+  [[nodiscard]] const proto::TargetIdentity& get_target_identity(VolumeId volume_id) const;
+  [[nodiscard]] bool has_stock_session(const proto::HostRecord& host) const {
+    return sessions_.has_stock_session(host.credential_id());
+  }
+  [[nodiscard]] VolumeId get_last_volume_id_without_nguid() const {
+    return last_volume_id_without_nguid_;
+  }
   [[nodiscard]] bool has_mapping(VolumeId volume_id, const std::string& host_name) const;
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
@@ -113,8 +132,6 @@ class AccessControl {
   // Fails if a fence or another writer's claim keeps the stock host from writing, so that it must
   // not exclude those that may.
   [[nodiscard]] Status check_reserver(const Volume& volume, const WriterSession& writer) const;
-  // Fails if a connected stock host has the volume, because it cannot follow it to another pool.
-  [[nodiscard]] Status check_movable(const Volume& volume) const;
   // Checks a client against the last access state of a volume that has moved, whose new pool does
   // not know which clients were fenced here. Requires an open session.
   [[nodiscard]] Status check_follower(ClientId client_id, const proto::VolumeAccess& access) const;
@@ -170,7 +187,15 @@ class AccessControl {
   [[nodiscard]] const ViewVersions& get_view_versions() const { return view_versions_; }
   // Fences the writers for which check_detached() fails.
   void fence_writers(const std::string& volume_name);
+  // The volume takes the LUNs and the TargetIdentity of its standby mappings, which end.
   void import_volume(VolumeId volume_id, proto::VolumeAccess access);
+  // Adds a standby mapping for each stock host in access. fields has the members that do not depend
+  // on the host. A LUN comes from access, or else from an earlier standby mapping of the volume.
+  void add_standby_mappings(const proto::StandbyMapping& fields, const proto::VolumeAccess& access);
+  void remove_standby_mappings(absl::FunctionRef<bool(const proto::StandbyMapping&)> is_removed);
+  void remove_standby_mappings(uint64_t move_id);
+  // Changes the move's standby mappings from DEPARTING to DEPARTED.
+  void release_standby_mappings(uint64_t move_id);
   // Undoes remove_volume(), given the result of an earlier describe_volume().
   void restore_volume(VolumeId volume_id, proto::VolumeAccess access);
   void remove_volume(VolumeId volume_id);
@@ -217,6 +242,11 @@ class AccessControl {
   // Gives a LUN to each mapping of the host that lacks one, if the host has an IQN.
   void assign_luns(const std::string& host_name);
   [[nodiscard]] LunSet collect_used_luns(const std::string& host_name) const;
+  // For the LUN of a mapping or standby mapping that has ended.
+  void release_lun(const std::string& host_name, uint16_t lun, bool is_read_only);
+  // Sets the LUNs and the target_identity in access, and removes those standby mappings.
+  void adopt_standby_mappings(VolumeId volume_id, proto::VolumeAccess& access);
+  void replace_volume(VolumeId volume_id, const proto::VolumeAccess& access);
 
   const VolumeCatalog& catalog_;
   HostSessionTable& sessions_;
@@ -235,6 +265,8 @@ class AccessControl {
       mappings_by_credential_;
   absl::flat_hash_map<VolumeId, std::map<std::string, MappingOptions>> mappings_by_volume_;
   size_t mapping_count_ = 0;
+  std::map<std::string, HostStandbyMappings> standby_mappings_;
+  std::map<VolumeId, proto::TargetIdentity> target_identities_;
   std::map<std::string, LunAllocator> lun_allocators_;  // By host name.
   VolumeId last_volume_id_without_nguid_ = 0;
 };

@@ -49,6 +49,11 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   fence_former_names(previous, former_names);
   if (stored->credential_id() != previous.credential_id())
     revoke_credential(previous, is_same_host);
+  if (!is_same_host) {
+    remove_standby_mappings([&previous](const proto::StandbyMapping& standby) {
+      return standby.host_name() == previous.name();
+    });
+  }
   // Only now, so that the LUNs of a host that was logged in have been retired.
   if (!is_same_host && claims_.has_strict_fences()) on_host_removal_(previous.name());
   if (has_same_names) return {};

@@ -23,10 +23,29 @@ void AccessControl::assign_luns(const std::string& host_name) {
     mappings_by_volume_[volume_id][host_name] = options;
     pages_.invalidate_volume(volume_id);
   }
+  if (!standby_mappings_.contains(host_name)) return;
+  for (auto& [volume_id, standby] : standby_mappings_.at(host_name)) {
+    if (standby.has_lun()) continue;
+    if (const auto lun = allocator.allocate_lun(used_luns)) standby.set_lun(*lun);
+    view_versions_.invalidate_volumes(host_name);
+  }
+}
+
+void AccessControl::release_lun(const std::string& host_name, uint16_t lun, bool is_read_only) {
+  const auto allocator = lun_allocators_.find(host_name);
+  if (allocator == lun_allocators_.end()) return;
+  if (has_login_(host_name)) {
+    allocator->second.retire_lun(lun);
+  } else if (may_reconnect_(host_name)) {
+    allocator->second.record_stale_lun(lun, is_read_only, count_host_mappings(host_name));
+  }
 }
 
 LunSet AccessControl::collect_used_luns(const std::string& host_name) const {
   LunSet luns;
+  for (const auto& [volume_id, standby] : get_standby_mappings(host_name)) {
+    if (standby.has_lun() && standby.lun() < luns.size()) luns[standby.lun()] = true;
+  }
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host == nullptr || !mappings_by_credential_.contains(host->credential_id())) return luns;
   for (const auto& [volume_id, options] : mappings_by_credential_.at(host->credential_id())) {
@@ -46,8 +65,8 @@ void AccessControl::retire_lost_luns(uint64_t loss_count,
   std::map<std::string, size_t> pending_counts;
   if (loss_count > 0 && claims_.has_strict_fences()) {
     for (const auto& [name, host] : hosts_.get_records()) {
-      const size_t count =
-          moving_counts[name] + count_host_mappings(name) - collect_used_luns(name).count();
+      const size_t count = moving_counts[name] + count_host_mappings(name) +
+                           get_standby_mappings(name).size() - collect_used_luns(name).count();
       if (count == 0) continue;
       pending_counts[name] = count;
       lun_allocators_.try_emplace(name, catalog_.get_data_generation());

@@ -150,7 +150,11 @@ Status AccessControl::map_volume(const Volume& volume,
       return make_shared_gateway_error(volume.name(), host_name);
     }
   }
-  if (command.is_read_only()) unmap_volume(volume.id(), host_name);
+  if (command.is_read_only()) {
+    auto target_identity = target_identities_.extract(volume.id());
+    unmap_volume(volume.id(), host_name);
+    target_identities_.insert(std::move(target_identity));
+  }
   if (!options.is_read_only && !has_writable_mapping(*host, volume.id())) {
     claims_.apply_forgotten_nqn_fences(volume.id(), *host);
     options.generation = claims_.count_writable_mapping(volume.id());
@@ -206,15 +210,9 @@ void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_n
   if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
     mappings_by_credential_[host->credential_id()].erase(volume_id);
   }
+  if (mappings_by_volume_[volume_id].empty()) target_identities_.erase(volume_id);
   const MappingOptions& options = mapping.mapped();
-  const auto allocator = lun_allocators_.find(host_name);
-  if (!options.lun || allocator == lun_allocators_.end()) return;
-  if (has_login_(host_name)) {
-    allocator->second.retire_lun(*options.lun);
-  } else if (may_reconnect_(host_name)) {
-    allocator->second.record_stale_lun(*options.lun, options.is_read_only,
-                                       count_host_mappings(host_name));
-  }
+  if (options.lun) release_lun(host_name, *options.lun, options.is_read_only);
 }
 
 }  // namespace pairstore

@@ -37,16 +37,6 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
   return access;
 }
 
-Status AccessControl::check_movable(const Volume& volume) const {
-  const proto::VolumeAccess access = describe_volume(volume.id());
-  for (const auto& mapping : access.mappings()) {
-    if (!sessions_.has_stock_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
-      continue;
-    return make_pinned_host_error(volume.name(), mapping.host_name(), /*is_connected=*/true);
-  }
-  return {};
-}
-
 Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
   const WriterSession client = get_writer(client_id);
   const std::string& host_name = client.identity.host_name;
@@ -115,11 +105,22 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
       fence.mutable_identity()->clear_controller_mask();
     }
   }
-  restore_volume(volume_id, access);
+  if (claims_.has_single_writers() && access.has_persistent_reservation()) {
+    for (auto& registration : *access.mutable_persistent_reservation()->mutable_registrations()) {
+      proto::Registrant& registrant = *registration.mutable_registrant();
+      registrant.set_has_moved(!registrant.initiator_port_name().empty());
+    }
+  }
+  adopt_standby_mappings(volume_id, access);
+  replace_volume(volume_id, access);
 }
 
 void AccessControl::restore_volume(VolumeId volume_id, proto::VolumeAccess access) {
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();  // It may be in use.
+  replace_volume(volume_id, access);
+}
+
+void AccessControl::replace_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
   remove_volume(volume_id);
   load_volume(volume_id, access);
   for (const auto& mapping : access.mappings()) assign_luns(mapping.host_name());

@@ -31,6 +31,7 @@ class ReservationEditor {
       : command_(command), change_{.reservation = reservation} {}
 
   Status apply_command() {
+    adopt_moved_registration();
     if (command_.action() == Command::REGISTER) return register_key();
     if (Status status = check_key(/*ignores_key=*/false); !status) return status;
     switch (command_.action()) {
@@ -60,6 +61,24 @@ class ReservationEditor {
   PersistentReservationChange take_change() { return std::move(change_); }
 
  private:
+  // After a move, the initiator has other I_T nexuses than those on which it has registered.
+  void adopt_moved_registration() {
+    const Registration* own = find_sender();
+    if (own != nullptr && !own->registrant().has_moved()) return;
+    const bool is_registration = command_.action() == Command::REGISTER;
+    const auto is_adoptable = [&](const Registration& other) {
+      if (own != nullptr) return &other == own;
+      return other.registrant().has_moved() &&
+             is_same_initiator(other.registrant(), command_.sender()) &&
+             (other.key() == command_.key() || (is_registration && command_.ignores_key()));
+    };
+    Registration* adopted = nullptr;
+    for (Registration& other : *state_.mutable_registrations()) {
+      if (is_adoptable(other) && (adopted == nullptr || other.is_holder())) adopted = &other;
+    }
+    if (adopted != nullptr) *adopted->mutable_registrant() = command_.sender();
+  }
+
   Status register_key() {
     Registration* own = find_sender();
     const bool is_repetition =

@@ -10,6 +10,7 @@
 #include "pool/moves/item_registrations.h"
 #include "pool/protection/pool_time.h"
 #include "pool/protection/volume_sets.h"
+#include "protocol/host_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -184,7 +185,7 @@ bool ExportTable::accepts_command(const MoveCommand& command) {
          command.has_finish_export() || command.has_cancel_export() ||
          command.has_prepare_export() || command.has_revert_export() ||
          command.has_release_snapshots() || command.has_add_destination_ids() ||
-         command.has_delete_withheld_snapshots();
+         command.has_delete_withheld_snapshots() || command.has_release_paths();
 }
 
 ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
@@ -199,6 +200,10 @@ ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
     return delete_withheld_snapshots(*move, kMaxDeletionsPerCommand);
   }
   if (command.has_release_snapshots()) return release_snapshots(*move);
+  if (command.has_release_paths()) {
+    access_.release_standby_mappings(move->move_id());
+    return {};
+  }
   if (command.has_revert_export()) {
     if (is_in_cutover(*move)) revert_export(move, command.revert_export().reason());
     return {};
@@ -257,6 +262,7 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
   *move.mutable_destination() = request.destination();
   move.set_max_bytes_per_second(request.max_bytes_per_second());
   move.set_volume_count(request.volume_count());
+  move.set_ignores_host_paths(request.ignores_host_paths());
   for (const std::string& name : request.volume_names()) {
     if (catalog_.get_digest(name).count == 0) {
       return make_missing_volume_error(name);
@@ -382,6 +388,7 @@ ExportTable::Operations ExportTable::commit_export(MoveExport& move, const MoveC
     if (command.protocol_version() != 0) move.add_content_ids(volume->content_id());
     *move.add_source_access() = access_.describe_volume(volume->id());
   }
+  if (command.commit_export().host_digest() != 0) keep_standby_mappings(move, *volumes);
   if (command.protocol_version() == 0 || is_mutation_enabled("move-source-retention")) {
     for (const VolumeId id : move.source_ids()) operations.push_back(catalog_.remove_volume(id));
     for (const VolumeId id : std::exchange(*move.mutable_added_source_ids(), {})) {
@@ -394,6 +401,23 @@ ExportTable::Operations ExportTable::commit_export(MoveExport& move, const MoveC
   *move.mutable_destination_ids() = std::move(destination_ids);
   move.set_destination_client_id(command.commit_export().destination_client_id());
   return operations;
+}
+
+void ExportTable::keep_standby_mappings(MoveExport& move,
+                                        const std::vector<const Volume*>& volumes) {
+  move.set_has_standby_mappings(true);
+  for (const Volume* volume : volumes) {
+    const proto::VolumeAccess access = access_.describe_volume(volume->id());
+    proto::StandbyMapping fields;
+    fields.set_move_id(move.move_id());
+    fields.set_phase(proto::StandbyMapping::DEPARTING);
+    fields.set_volume_id(volume->id());
+    fields.set_volume_name(volume->name());
+    fields.set_volume_uuid(volume->uuid());
+    fields.set_size_bytes(volume->size_bytes());
+    *fields.mutable_target_identity() = access.target_identity();
+    access_.add_standby_mappings(fields, access);
+  }
 }
 
 std::vector<VolumeOperation> ExportTable::delete_withheld_snapshots(const MoveExport& move,
@@ -450,6 +474,7 @@ ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const Move
 
 void ExportTable::revert_export(ExportHandle move, const std::string& reason) {
   record_probe("move.reverted");
+  access_.remove_standby_mappings(move->move_id());
   if (has_retained_data(*move)) set_names_reserved(*move, false);
   for (const MoveItem& item : std::exchange(*move->mutable_retained_items(), {})) {
     Volume volume;
@@ -529,6 +554,7 @@ std::vector<VolumeOperation> ExportTable::delete_temporary_snapshots(
 
 void ExportTable::end_export(ExportHandle move, MoveExport::State state) {
   move->set_state(state);
+  access_.remove_standby_mappings(move->move_id());
   if (state == MoveExport::CANCELLED) clear_added_ids(*move);
   exports_.splice(exports_.end(), exports_, move);
   displace_tombstones();
@@ -584,6 +610,10 @@ std::vector<const Volume*> ExportTable::list_controlled_volumes(const MoveExport
   return volumes;
 }
 
+proto::MovePaths ExportTable::list_users(const MoveExport& move) const {
+  return pinned_hosts_.list_users(list_controlled_volumes(move));
+}
+
 Status ExportTable::check_protection(const MoveExport& move, const MoveCommand& command) const {
   if (std::cmp_less(move.volume_names_size(), move.volume_count())) return {};  // It is one page.
   if (Status status = VolumeSets(catalog_).check_move(move.volume_names()); !status) return status;
@@ -613,10 +643,15 @@ Status ExportTable::check_protection(const MoveExport& move, const MoveCommand& 
 }
 
 Status ExportTable::check_movable(const MoveExport& move, const MoveCommand& command) const {
-  for (const Volume* volume : list_controlled_volumes(move)) {
-    Status status = access_.check_movable(*volume);
-    if (status && command.protocol_version() != 0) status = pinned_hosts_.check_movable(*volume);
-    if (!status) return status;
+  if (!command.serves_stock_hosts()) {
+    const proto::MovePaths users = list_users(move);
+    for (const proto::MovePaths::Host& host : users.hosts()) {
+      // Records of version 1 keep their effects.
+      if (command.protocol_version() != 0 ||
+          access_.has_stock_session(*access_.get_hosts().find_by_name(host.name()))) {
+        return make_pinned_host_error(host.name());
+      }
+    }
   }
   if (Status status = check_protection(move, command); !status) return status;
   const size_t item_count = get_digest(move).count;

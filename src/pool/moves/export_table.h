@@ -28,6 +28,8 @@ class ExportTable {
   // Returns the snapshots that the catalog still has for a move in its cutover.
   [[nodiscard]] std::span<const VolumeId> list_withheld_ids(const proto::MoveExport& move) const;
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
+  // See PinnedHosts::list_users().
+  [[nodiscard]] proto::MovePaths list_users(const proto::MoveExport& move) const;
   // See StartRound.carries_protection.
   [[nodiscard]] proto::MoveItem describe_item(const Volume& volume, bool carries_protection) const;
   // Requires a moved volume and an open session. Fails if the client may not follow the volume.
@@ -53,6 +55,7 @@ class ExportTable {
   Operations release_snapshots(proto::MoveExport& move);
   static Operations add_destination_ids(proto::MoveExport& move, const proto::MoveCommand& command);
   Operations commit_export(proto::MoveExport& move, const proto::MoveCommand& command);
+  void keep_standby_mappings(proto::MoveExport& move, const std::vector<const Volume*>& volumes);
   std::vector<VolumeOperation> delete_withheld_snapshots(const proto::MoveExport& move,
                                                          size_t max_count);
   Operations finish_export(ExportHandle move, const proto::MoveCommand& command);

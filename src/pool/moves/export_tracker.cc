@@ -62,7 +62,7 @@ Status ExportTracker::check_command(const proto::Command& command) const {
     const Round& round = entry->second.round;
     if (round.log_state == MoveQueryResult::VALID &&
         round.log_position + round.log.size() == move.commit_export().log_position() &&
-        has_unchanged_volumes(move.move_id(), round)) {
+        has_unchanged_volumes(move.move_id(), round) && can_stock_hosts_switch(move, round)) {
       return {};
     }
   }
@@ -249,6 +249,19 @@ std::vector<MoveItem> ExportTracker::describe_volumes(uint64_t move_id) const {
 bool ExportTracker::has_unchanged_volumes(uint64_t move_id, const Round& round) const {
   return std::ranges::equal(describe_volumes(move_id), round.volumes, {},
                             &MoveItem::SerializeAsString, &MoveItem::SerializeAsString);
+}
+
+bool ExportTracker::can_stock_hosts_switch(const proto::MoveCommand& command,
+                                           const Round& round) const {
+  if (!command.serves_stock_hosts()) return true;
+  const proto::MoveCommand::CommitExport& commit = command.commit_export();
+  // The destination could not tell the retry of such a command from a new one.
+  const auto has_comparison = [this](const MoveItem& item) {
+    return comparisons_.has_volume(item.id());
+  };
+  if (commit.awaits_comparisons() && absl::c_any_of(round.volumes, has_comparison)) return false;
+  return exports_.list_users(*exports_.find_export(command.move_id())).host_digest() ==
+         commit.host_digest();
 }
 
 MoveItem ExportTracker::describe_item(Round& round, const Volume& volume) const {

@@ -5,6 +5,7 @@
 #include "pool/moves/export_table.h"
 #include "pool/moves/write_restriction.h"
 #include "pool/requests/reply_queue.h"
+#include "pool/state/comparison_history.h"
 #include "runtime/clock.h"
 
 namespace pairstore {
@@ -14,7 +15,8 @@ namespace pairstore {
 // if the mover has read the whole log, so a takeover, which loses the log, costs one more round.
 class ExportTracker {
  public:
-  ExportTracker(Clock& clock, const ExportTable& exports) : clock_(clock), exports_(exports) {}
+  ExportTracker(Clock& clock, const ExportTable& exports, const ComparisonHistory& comparisons)
+      : clock_(clock), exports_(exports), comparisons_(comparisons) {}
 
   // Returns nullopt unless the request is a write that its volume's move delays now. A command or a
   // query can end the delay early.
@@ -85,6 +87,9 @@ class ExportTracker {
   static void append_entry(Round& round, const LogEntry& entry);
   [[nodiscard]] std::vector<proto::MoveItem> describe_volumes(uint64_t move_id) const;
   [[nodiscard]] bool has_unchanged_volumes(uint64_t move_id, const Round& round) const;
+  // For a commit_export.
+  [[nodiscard]] bool can_stock_hosts_switch(const proto::MoveCommand& command,
+                                            const Round& round) const;
   proto::MoveItem describe_item(Round& round, const Volume& volume) const;
   void list_items(const proto::MoveQuery& query, Round& round,
                   proto::MoveQueryResult& result) const;
@@ -92,6 +97,7 @@ class ExportTracker {
 
   Clock& clock_;
   const ExportTable& exports_;
+  const ComparisonHistory& comparisons_;
   std::map<uint64_t, TrackedExport> tracked_exports_;  // By move ID.
   absl::flat_hash_map<VolumeId, TrackedExport*> exports_by_volume_;
   std::map<std::string, TrackedExport*> exports_by_name_;

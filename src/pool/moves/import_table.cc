@@ -72,6 +72,25 @@ bool is_name_free(const VolumeCatalog& catalog, const std::string& name) {
   return !catalog.is_name_reserved(name) && catalog.get_digest(name).count == 0;
 }
 
+// Linux shares the state of a volume's target port group among all paths with that group's ID.
+uint32_t choose_port_group_offset(uint64_t move_id, uint32_t source_offset) {
+  constexpr uint32_t kOffsetCount = 32766;
+  const uint32_t offset = 2 * static_cast<uint32_t>(1 + ((move_id >> 1U) % kOffsetCount));
+  return offset == source_offset ? offset + 2 : offset;
+}
+
+proto::TargetIdentity make_target_identity(uint64_t move_id, const proto::SourceTarget& source,
+                                           const MoveItem& item, bool has_nvme_host) {
+  proto::TargetIdentity identity = item.access().target_identity();
+  identity.set_port_group_offset(choose_port_group_offset(move_id, identity.port_group_offset()));
+  if (has_nvme_host && !identity.has_subsystem()) {
+    *identity.mutable_subsystem() = source.subsystem();
+    identity.set_namespace_id(item.id() - source.id_offset());
+    identity.set_has_nguid(item.id() > source.last_volume_id_without_nguid());
+  }
+  return identity;
+}
+
 std::string make_abandoned_name(const VolumeCatalog& catalog, const std::string& name,
                                 uint64_t move_id) {
   for (auto number = static_cast<uint32_t>(move_id >> 32U);; ++number) {
@@ -178,6 +197,14 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
     return forward_error(status);
   }
   Import& move = imports_.at(command.move_id());
+  if (command.has_announce_import()) {
+    announce_import(move, command.announce_import());
+    return {};
+  }
+  if (command.has_withdraw_import()) {
+    access_.remove_standby_mappings(move.move_id());
+    return {};
+  }
   if (command.has_reserve_space()) {
     move.set_reserved_bytes(command.reserve_space());
     return {};
@@ -403,6 +430,36 @@ std::vector<VolumeOperation> ImportTable::delete_withheld_images(Import& move, i
   return operations;
 }
 
+void ImportTable::announce_import(const Import& move, const proto::SourceTarget& source) {
+  std::set<std::pair<VolumeId, std::string>> mappings;
+  for (const MoveImage& image : move.images()) {
+    Volume volume;
+    if (is_temporary(image.item()) || !volume.ParseFromString(image.item().catalog_entry())) {
+      continue;
+    }
+    const proto::VolumeAccess access = get_current_access(access_.get_hosts(), image.item());
+    bool has_nvme_host = false;
+    for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
+      const proto::HostRecord* host = access_.get_hosts().find_by_name(mapping.host_name());
+      has_nvme_host |= host != nullptr && !host->nqn().empty();
+      mappings.emplace(image.volume_id(), mapping.host_name());
+    }
+    proto::StandbyMapping fields;
+    fields.set_move_id(move.move_id());
+    fields.set_volume_id(image.volume_id());
+    fields.set_volume_name(image.item().name());
+    fields.set_volume_uuid(volume.uuid());
+    fields.set_size_bytes(image.item().size_bytes());
+    *fields.mutable_target_identity() =
+        make_target_identity(move.move_id(), source, image.item(), has_nvme_host);
+    access_.add_standby_mappings(fields, access);
+  }
+  access_.remove_standby_mappings([&](const proto::StandbyMapping& standby) {
+    return standby.move_id() == move.move_id() &&
+           !mappings.contains({standby.volume_id(), standby.host_name()});
+  });
+}
+
 ImportTable::Operations ImportTable::activate_import(uint64_t move_id) {
   const auto entry = imports_.find(move_id);
   if (entry == imports_.end()) return {};
@@ -514,6 +571,7 @@ ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_acti
     publish_image(image);
     access_.import_volume(image.volume_id(), get_current_access(access_.get_hosts(), image.item()));
   }
+  access_.remove_standby_mappings(move_id);
   for (const std::string& name : entry.mapped().volume_names()) {
     catalog_.set_name_reserved(name, false);
   }

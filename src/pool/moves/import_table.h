@@ -59,6 +59,7 @@ class ImportTable {
   Operations put_image(proto::Import& move, const proto::MoveImage& image);
   Operations delete_image(proto::Import& move, VolumeId item_id);
   std::vector<VolumeOperation> delete_withheld_images(proto::Import& move, int max_count);
+  void announce_import(const proto::Import& move, const proto::SourceTarget& source);
   Operations activate_import(uint64_t move_id);
   Operations close_import(uint64_t move_id, bool is_activation);
   void suspend_imports();

@@ -1,6 +1,7 @@
 #include "pool/moves/move_queries.h"
 
 #include "protocol/frame.h"
+#include "protocol/host_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -97,6 +98,7 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
   }
   if (query->has_read_change_log()) co_return read_change_log(query->read_change_log());
   if (query->has_list_images()) co_return list_images(*query);
+  if (query->has_list_paths()) co_return list_paths(*query);
   const Status status =
       dependencies_.state.get_exports().check_round(query->move_id(), query->round());
   if (!status) co_return forward_error(status);
@@ -227,6 +229,24 @@ MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id
   return result;
 }
 
+MoveQueryHandler::QueryResult MoveQueryHandler::list_paths(const MoveQuery& query) const {
+  const PoolState& state = dependencies_.state;
+  const proto::MoveExport* move = state.get_exports().find_export(query.move_id());
+  const Status status = move == nullptr
+                            ? state.get_imports().check_round(query.move_id(), query.round())
+                            : state.get_exports().check_round(query.move_id(), query.round());
+  if (!status) return forward_error(status);
+  MoveQueryResult result;
+  proto::MovePaths& paths = *result.mutable_paths();
+  if (move != nullptr) paths = state.get_exports().list_users(*move);
+  proto::SourceTarget& target = *paths.mutable_source_target();
+  target.mutable_subsystem()->set_pool_name(dependencies_.pool.get_pool().name);
+  target.set_id_offset(state.get_catalog().get_id_offset());
+  target.set_last_volume_id_without_nguid(state.get_access().get_last_volume_id_without_nguid());
+  if (path_query_) path_query_(query.move_id(), paths);
+  return result;
+}
+
 MoveQueryHandler::QueryResult MoveQueryHandler::list_images(const MoveQuery& query) const {
   const ImportTable& imports = dependencies_.state.get_imports();
   const Status status = imports.check_round(query.move_id(), query.round());
@@ -340,6 +360,28 @@ void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
   }
   for (const auto& [move_id, move] : state.get_imports().get_imports()) {
     std::ranges::for_each(move.images(), add_name, &proto::MoveImage::item);
+  }
+}
+
+void add_move_paths(const PoolState& state, CredentialId credential_id,
+                    proto::QueryResult& result) {
+  const AccessControl& access = state.get_access();
+  const proto::HostRecord* host = access.get_hosts().find_by_credential(credential_id);
+  if (host == nullptr || !can_be_stock_host(*host)) return;
+  std::map<std::string_view, const proto::MoveExport*> moves_by_name;
+  for (const proto::MoveExport& move : state.get_exports().get_exports()) {
+    if (move.state() != proto::MoveExport::COPYING) continue;
+    for (const std::string& name : move.volume_names()) moves_by_name[name] = &move;
+  }
+  for (proto::VolumeInfo& volume : *result.mutable_volumes()) {
+    if (const auto lun = access.find_lun(credential_id, volume.id())) volume.set_lun(*lun);
+    const auto move = moves_by_name.find(split_snapshot_name(volume.name()).first);
+    if (move == moves_by_name.end()) continue;
+    volume.set_destination_pool_name(move->second->destination().pool_name());
+  }
+  if (!result.next_name().empty()) return;
+  for (const auto& [volume_id, standby] : access.get_standby_mappings(host->name())) {
+    *result.add_standby_mappings() = standby;
   }
 }
 

@@ -9,6 +9,10 @@
 
 namespace pairstore {
 
+// Adds to paths what only the front ends know of a move: the subsystem's target_uuid, and the hosts
+// that can switch to this pool.
+using MovePathQuery = std::function<void(uint64_t /*move_id*/, proto::MovePaths& /*paths*/)>;
+
 // Answers kMoveQuery requests, for the moves out of and into a pool, and for its replications.
 class MoveQueryHandler {
  public:
@@ -30,6 +34,7 @@ class MoveQueryHandler {
   void set_copy_job_executor(CopyJobExecutor executor) {
     copy_jobs_.set_executor(std::move(executor));
   }
+  void set_path_query(MovePathQuery query) { path_query_ = std::move(query); }
 
  private:
   using QueryResult = Result<proto::MoveQueryResult>;
@@ -43,6 +48,7 @@ class MoveQueryHandler {
   void start_checkpoint_if_needed(uint64_t required_offset) const;
   [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id, bool is_incoming,
                                           bool is_read_only) const;
+  [[nodiscard]] QueryResult list_paths(const proto::MoveQuery& query) const;
   [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
   [[nodiscard]] Task<QueryResult> compare_snapshots(CredentialId credential_id,
                                                     proto::SnapshotComparison query) const;
@@ -53,6 +59,7 @@ class MoveQueryHandler {
 
   Dependencies dependencies_;
   CopyJobTable copy_jobs_;
+  MovePathQuery path_query_;
   TaskSet tasks_;
 };
 
@@ -62,5 +69,7 @@ void add_moving_names(const PoolState& state, const std::string& selector,
 // Sets it for the listing of a registered host, which must reveal only that host's volumes.
 void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
                              proto::QueryResult& result);
+// Tells a registered host which paths the moves of the listed volumes need.
+void add_move_paths(const PoolState& state, CredentialId credential_id, proto::QueryResult& result);
 
 }  // namespace pairstore

@@ -63,16 +63,42 @@ void PinnedHosts::pin_all_hosts() {
   }
 }
 
-Status PinnedHosts::check_movable(const Volume& volume) const {
-  const proto::VolumeAccess access = access_.describe_volume(volume.id());
-  for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
-    if (!is_pinned(mapping.host_name()) ||
-        !can_be_stock_host(*access_.get_hosts().find_by_name(mapping.host_name()))) {
-      continue;
+proto::MovePaths PinnedHosts::list_users(std::span<const Volume* const> volumes) const {
+  std::set<std::pair<std::string, std::string>> users;  // Host names and instance names.
+  std::string description;
+  for (const Volume* volume : volumes) {
+    const proto::VolumeAccess access = access_.describe_volume(volume->id());
+    for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
+      const proto::HostRecord& host = *access_.get_hosts().find_by_name(mapping.host_name());
+      for (const std::string& instance_name : list_protocols(host)) {
+        users.emplace(host.name(), instance_name);
+        description += fmt::format("{} {} {}\n", volume->id(), host.name(), instance_name);
+      }
     }
-    return make_pinned_host_error(volume.name(), mapping.host_name(), /*is_connected=*/false);
   }
-  return {};
+  proto::MovePaths paths;
+  for (const auto& [host_name, instance_name] : users) {
+    proto::MovePaths::Host& host = *paths.add_hosts();
+    host.set_name(host_name);
+    host.set_instance_name(instance_name);
+  }
+  if (!users.empty()) paths.set_host_digest(derive_writer_id(description));
+  return paths;
+}
+
+std::vector<std::string> PinnedHosts::list_protocols(const proto::HostRecord& host) const {
+  std::vector<std::string> instance_names;
+  if (!host.iqns().empty() && get_login_mask(host.name(), kIscsiInstanceName) != 0) {
+    instance_names.emplace_back(kIscsiInstanceName);
+  }
+  if (!host.nqn().empty() && get_login_mask(host.name(), kStockInstanceName) != 0) {
+    instance_names.emplace_back(kStockInstanceName);
+  }
+  if (instance_names.empty() &&
+      (access_.has_stock_session(host) || (is_pinned(host.name()) && can_be_stock_host(host)))) {
+    instance_names.emplace_back();
+  }
+  return instance_names;
 }
 
 }  // namespace pairstore

@@ -7,7 +7,7 @@
 
 namespace pairstore {
 
-// The stock hosts that rely on this pool's target, and so cannot follow a volume to another pool.
+// The stock hosts that rely on this pool's target, and so need a path to a move's destination.
 // A host is pinned from its first connection until its orderly shutdown. A lost connection, a
 // takeover and the expiry of its session do not release it, because it may be reconnecting.
 class PinnedHosts {
@@ -27,10 +27,13 @@ class PinnedHosts {
   void remove_host(const std::string& host_name);
   // For a state that may lack connections: pins every host that can be a stock host.
   void pin_all_hosts();
-  // Fails with kReservationConflict if the volume is mapped to a pinned host.
-  [[nodiscard]] Status check_movable(const Volume& volume) const;
+  // Returns the pinned hosts to which the volumes are mapped, and their digest.
+  [[nodiscard]] proto::MovePaths list_users(std::span<const Volume* const> volumes) const;
 
  private:
+  // See MovePaths.Host.instance_name. Empty unless the host is pinned.
+  [[nodiscard]] std::vector<std::string> list_protocols(const proto::HostRecord& host) const;
+
   const AccessControl& access_;
   std::set<std::string> host_names_;
   // By host name and instance name. None is 0.

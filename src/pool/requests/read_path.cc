@@ -179,6 +179,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
     add_moving_names(state_, query->volume_name(), result);
   } else {
     add_mapped_moving_names(state_, access.get_host_name(context.credential_id), result);
+    add_move_paths(state_, context.credential_id, result);
   }
   replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
                            state_.get_read_barrier_offset());
@@ -227,6 +228,9 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   if (const auto bytes = space_.find_exclusive_bytes(volume.id())) info.set_exclusive_bytes(*bytes);
   info.set_is_read_only(is_snapshot_name(volume.name()) ||
                         !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
+  if (access.get_target_identities().contains(volume.id())) {
+    *info.mutable_target_identity() = access.get_target_identity(volume.id());
+  }
   if (credential_id == kAdministratorCredentialId) {
     *info.mutable_access() = access.describe_volume(volume.id());
     add_protection_info(state_.get_catalog(), volume, info);

@@ -1,4 +1,4 @@
-"""A move is refused if an NVMe or iSCSI host has the volume and has not disconnected.
+"""A move waits if an NVMe or iSCSI host has the volume and has not disconnected.
 
 The host disconnects only its path to the owner, as the documented credential rotation does. Its
 path to the partner then loses its connection for a moment. `volume move` succeeds, and the host's
@@ -10,8 +10,10 @@ I/O fails once it has reconnected.
 import sys
 import time
 
+from harness.moves import list_moves
 from harness.reproducer import IS_CONTROL, enter_cluster, run_scenario
 from harness.volume_writers import ScriptedHost
+from harness.waiting import wait_until
 
 
 def run_case(stack, directory):
@@ -26,9 +28,11 @@ def run_case(stack, directory):
     time.sleep(1)
     partner_path.drop_connections()
     time.sleep(1)
-    move = cluster.run("volume", "move", "records", "--to", "pair0-b", expected_status=None)
-    if move.returncode != 0:
-        return False, f"the move is refused: {move.stderr.strip()}"
+    cluster.run("volume", "move", "records", "--to", "pair0-b", "--no-wait")
+    wait_until(lambda: all(move["awaited_hosts"] for move in list_moves(cluster)),
+               "the move waits or ends")
+    if list_moves(cluster):
+        return False, "the move waits for the host"
     result = host.connect_path(0).write_sector("2")
     return True, f"the volume moved, and the host's next write got {result!r}"
 

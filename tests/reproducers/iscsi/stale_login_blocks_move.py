@@ -3,10 +3,10 @@
 Promise: the volumes of an iSCSI host can move once it has logged out.
 
 Case: db1 is deleted while it is logged in to both controllers. A new host gets its name, logs in to
-the owner, and logs out. `volume move` of its volume is refused, and advises a logout.
+the owner, and logs out. `volume move` of its volume waits for its path.
 
 --partner-restart keeps the host. The partner restarts, and the host logs out of its only session.
-That move stays refused, because the host may be reconnecting to the partner.
+That move goes on waiting, because the host may be reconnecting to the partner.
 --control logs the first sessions out before the deletion or restart.
 """
 
@@ -48,15 +48,14 @@ def run_case(stack, directory):
     time.sleep(1)
     session.log_out()
 
+    cluster.run("volume", "move", "data", "--to", "pair0-b-pool0", "--no-wait")
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         time.sleep(1)
-        result = cluster.run("volume", "move", "data", "--to", "pair0-b-pool0",
-                             expected_status=None)
-        if result.returncode == 0:
+        if cluster.run_json("volume", "show", "data")["pool"] == "pair0-b-pool0":
             print("OK: the volume has moved")
             return 0
-    print(f"BUG: {OBSERVATION_SECONDS} s after the logout: {result.stderr.strip()}")
+    print(f"BUG: {OBSERVATION_SECONDS} s after the logout: {cluster.run('move', 'list').stdout}")
     return 1
 
 

@@ -5,7 +5,8 @@
 namespace pairstore::simulation {
 
 SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
-                             uint64_t journal_size_bytes, const std::string& site_name)
+                             uint64_t journal_size_bytes, const std::string& site_name,
+                             bool has_portals)
     : administrator_process(world.add_process(name + "-administrator")),
       config(world.retain_value(make_cluster_config(capacity_bytes))) {
   config.secret += site_name;
@@ -14,6 +15,9 @@ SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t cap
   pair.journal_size_bytes = journal_size_bytes;
   for (ControllerConfig& node : pair.controllers) {
     node.address.host = node.link_address.host = node.name.insert(0, name + "-");
+    if (!has_portals) continue;
+    node.nvme_address = {.host = node.name, .port = 4420};
+    node.iscsi_address = {.host = node.name, .port = 3260};
   }
   for (ShelfConfig& node : pair.shelves) node.address.host = node.name.insert(0, name + "-");
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {

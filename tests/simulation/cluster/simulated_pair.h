@@ -8,7 +8,8 @@ namespace pairstore::simulation {
 // pair knows no other. Pairs with different site names have different secrets and keys.
 struct SimulatedPair {
   SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
-                uint64_t journal_size_bytes = 8 * kMiB, const std::string& site_name = "");
+                uint64_t journal_size_bytes = 8 * kMiB, const std::string& site_name = "",
+                bool has_portals = false);
 
   [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config}; }
   SimulatedController& get_owner();

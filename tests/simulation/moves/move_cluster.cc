@@ -7,11 +7,12 @@
 
 namespace pairstore::simulation {
 
-MoveCluster::MoveCluster(uint64_t seed, uint64_t last_pair_capacity) : world(seed) {
+MoveCluster::MoveCluster(uint64_t seed, uint64_t last_pair_capacity, bool has_portals)
+    : world(seed) {
   spdlog::set_level(spdlog::level::err);
-  pairs.emplace_back(world, "first", 64 * kMiB);
-  pairs.emplace_back(world, "second", 64 * kMiB);
-  pairs.emplace_back(world, "third", last_pair_capacity);
+  pairs.emplace_back(world, "first", 64 * kMiB, 8 * kMiB, "", has_portals);
+  pairs.emplace_back(world, "second", 64 * kMiB, 8 * kMiB, "", has_portals);
+  pairs.emplace_back(world, "third", last_pair_capacity, 8 * kMiB, "", has_portals);
   world.run_for(std::chrono::seconds(3));  // Until the mirrors are in sync.
 }
 

@@ -14,7 +14,8 @@ class MoveCluster {
  public:
   static constexpr uint32_t kSectorCount = (2 * kMiB / kSectorSize) + 3;  // Of each volume.
 
-  explicit MoveCluster(uint64_t seed = 1, uint64_t last_pair_capacity = 64 * kMiB);
+  explicit MoveCluster(uint64_t seed = 1, uint64_t last_pair_capacity = 64 * kMiB,
+                       bool has_portals = false);
 
   // Creates a volume in the first pair.
   VolumeId add_volume(const std::string& name, uint64_t size_bytes = kSectorCount * kSectorSize);

@@ -130,7 +130,8 @@ TEST_F(MoveTablesTest, NvmeHostPreventsTheBeginAndTheCommit) {
 
 TEST_F(MoveTablesTest, OverflowedWriteLogPreventsTheCommit) {
   simulation::World world;
-  ExportTracker tracker(world.add_process("owner"), exports_);
+  const ComparisonHistory comparisons;
+  ExportTracker tracker(world.add_process("owner"), exports_, comparisons);
   const HostRequest write{.length = kBlockSize, .volume_id = create_volume()};
   ASSERT_EQ(begin_export(1), ErrorCode::kOk);
   proto::Command command;

@@ -1,0 +1,121 @@
+"""Moves under Linux's own NVMe/TCP and iSCSI initiators, with `pairstore connect`."""
+
+import contextlib
+
+import pytest
+
+from databases.guest_postgres import GuestPostgres, check_kernel_log
+from databases.moving_hosts import HOST_NAMES, start_moving_host, start_reachable_cluster
+from harness.gateway import Gateway
+from harness.guest_kernel import LINUX_6_1, LINUX_6_12
+from harness.hosts import register_host
+from harness.moves import list_moves, wait_for_awaited_host
+from harness.pairs import list_pair_nodes
+from harness.stock_host import GUEST_TIMEOUT_SECONDS
+from harness.waiting import wait_until
+from harness.writer import VerifyingWriter
+
+pytestmark = [pytest.mark.extended, pytest.mark.timeout(1800)]
+
+
+def wait_for_path_count(host, expected_count):
+    """The count is of the kernel's SCSI devices and NVMe controllers."""
+    script = "ls -d /sys/class/scsi_disk/* /sys/class/nvme/* 2>/dev/null | wc -l"
+    wait_until(lambda: int(host.guest.run(script)) == expected_count,
+               f"the host has {expected_count} paths", GUEST_TIMEOUT_SECONDS, interval=0.5)
+
+
+@pytest.mark.parametrize("kernel_package", [LINUX_6_1, LINUX_6_12])
+@pytest.mark.parametrize("protocol", ["iscsi", "nvme"])
+def test_pgbench_through_moves(unstarted_cluster, tmp_path, protocol, kernel_package):
+    with (start_reachable_cluster(unstarted_cluster, pair_count=2) as cluster,
+          start_moving_host(cluster, tmp_path, protocol, kernel_package) as host):
+        cluster.run("volume", "map", cluster.create_volume("data", "256M"), HOST_NAMES[protocol])
+        host.run_connect("--once")
+        device = host.wait_for_device("data")
+        database = GuestPostgres(host.guest, device)
+        database.start_pgbench()
+
+        def start_move(destination):
+            cluster.run("volume", "move", "data", "--to", destination, "--no-wait")
+
+        def finish_move(expected_pool):
+            wait_until(lambda: not list_moves(cluster), "the move ends", GUEST_TIMEOUT_SECONDS)
+            assert cluster.run_json("volume", "show", "data")["pool"] == expected_pool
+            database.wait_for_commits()
+            wait_for_path_count(host, 2)
+            assert host.wait_for_device("data") == device
+
+        # Within the pair. It waits until the host runs the service.
+        start_move("pair0-b")
+        wait_for_awaited_host(cluster, HOST_NAMES[protocol])
+        database.wait_for_commits()
+        host.start_connect_service()
+        finish_move("pair0-b-pool0")
+
+        # To a pair that the host file lacks, and cancelled once the host has a path there.
+        start_move("pair1-a")
+        wait_until(lambda: "the path to pair1-a is available" in host.read_connect_log(),
+                   "the host reaches the destination", GUEST_TIMEOUT_SECONDS)
+        is_cancelled = cluster.run("move", "cancel", "data", expected_status=None).returncode == 0
+        finish_move("pair0-b-pool0" if is_cancelled else "pair1-a-pool0")
+
+        # With a takeover on each side while the move waits for the host.
+        source = "pair0-b" if is_cancelled else "pair1-a"
+        host.stop_connect_service()
+        start_move("pair1-b" if is_cancelled else "pair0-b")
+        for controller in (source, "pair1-b" if is_cancelled else "pair0-b"):
+            wait_for_awaited_host(cluster, HOST_NAMES[protocol])
+            cluster.run_dev("kill", controller)
+            database.wait_for_commits()
+            cluster.run_dev("start", controller)
+            cluster.wait_for_pools(takeover_possible=True)
+        host.start_connect_service()
+        finish_move("pair1-b-pool0" if is_cancelled else "pair0-b-pool0")
+
+        # Back into the pool that has created the volume, and through a takeover there.
+        start_move("pair0-a")
+        finish_move("pair0-a-pool0")
+        cluster.run_dev("kill", cluster.get_pool()["current_owner"])
+        database.wait_for_commits()
+
+        acknowledged_count = database.stop_pgbench()
+        assert database.crash_and_verify() == acknowledged_count
+        assert cluster.run_json("volume", "show", "data")["fences"] == []
+
+
+def test_pair_is_replaced_under_three_protocols(unstarted_cluster, tmp_path):
+    """It prints each host's longest pause."""
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(start_reachable_cluster(unstarted_cluster, pair_count=2))
+        cluster.run("pair", "remove", "pair1")
+        hosts = {protocol: stack.enter_context(
+            start_moving_host(cluster, tmp_path / protocol, protocol, LINUX_6_1))
+            for protocol in HOST_NAMES}
+        for protocol, host in hosts.items():
+            # The idle volume is in the pair's other pool.
+            for name, controller in ((protocol, "pair0-a"), (f"{protocol}-idle", "pair0-b")):
+                cluster.create_volume(name, controller=controller)
+                cluster.run("volume", "map", name, HOST_NAMES[protocol])
+            host.start_connect_service()
+        for protocol, host in hosts.items():
+            host.wait_for_device(f"{protocol}-idle")
+            host.start_load(host.wait_for_device(protocol))
+        nbd_host = register_host(cluster, "nbd-host", cluster.create_volume("nbd"))
+        writer = VerifyingWriter(stack.enter_context(Gateway(nbd_host, ["nbd"])).connect("nbd"))
+        writer.start_load()
+
+        cluster.run("pair", "add", "pair1")
+        print(cluster.run("pair", "drain", "pair0").stdout)
+        cluster.run("pair", "remove", "pair0")
+        cluster.run_dev("kill", *list_pair_nodes("pair0"))
+
+        writer.wait_for_progress()
+        writer.verify_contents()
+        pauses = {"nbd": writer.longest_pause_seconds}
+        for protocol, host in hosts.items():
+            pauses[protocol] = host.verify_load()
+            idle_device = host.wait_for_device(f"{protocol}-idle")
+            host.guest.run(f"dd if=/dev/zero of={idle_device} bs=4k count=1 oflag=direct")
+            check_kernel_log(host.guest.read_console())
+        print("the longest pauses in seconds:", pauses)

@@ -1,0 +1,363 @@
+// Moves under NVMe and iSCSI hosts.
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "runtime/condition.h"
+#include "simulation/moves/move_cluster.h"
+#include "simulation/moves/multipath_host.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// The volume `data` in the first pair, and a host that is connected to that pair.
+class InitiatorCluster : public MoveCluster {
+ public:
+  static constexpr uint64_t kBlocksPerWorker = 8;
+
+  explicit InitiatorCluster(HostProtocol protocol, uint64_t seed = 1)
+      : MoveCluster(seed, 64 * kMiB, /*has_portals=*/true), protocol_(protocol) {
+    add_volume("first");  // So that the volume's ID differs between the pools.
+    add_volume("data");
+    host = &add_initiator("alpha");
+  }
+
+  MultipathHost& add_initiator(const std::string& name) {
+    proto::Command command;
+    command.mutable_access()->set_volume_name("data");
+    auto& mapping = *command.mutable_access()->mutable_map_volume();
+    mapping.set_allows_duplicate_writes(true);
+    proto::HostRecord& record = *mapping.mutable_host();
+    record.set_name(name);
+    record.set_version(1);
+    record.set_credential_id(hosts_.size() + 1);
+    if (protocol_ == HostProtocol::kIscsi) {
+      record.add_iqns("iqn.2027-01.test:" + name);
+    } else {
+      record.set_nqn("nqn.2027-01.test:" + name);
+      record.set_allows_nqn_alone(true);
+    }
+    EXPECT_TRUE(execute_command(0, command));
+    MultipathHost& added = hosts_.emplace_back(world, protocol_, record, pairs[0].get_pool());
+    wait_until([&] { return added.paths[0]->is_usable && added.paths[1]->has_volume; });
+    return added;
+  }
+
+  void change_access(const std::function<void(proto::AccessCommand&)>& fill_command) {
+    proto::Command command;
+    command.mutable_access()->set_volume_name("data");
+    fill_command(*command.mutable_access());
+    EXPECT_TRUE(execute_command(0, command));
+  }
+  void wait_until(const std::function<bool()>& predicate) {
+    ASSERT_TRUE(world.run_until(predicate, 2min));
+  }
+  BlockResult::Outcome write_block(MultipathHost& writer, uint8_t value) {
+    return world.run_task(writer.execute_command({.value = value})).outcome;
+  }
+  uint8_t read_block_natively(size_t pair_index, uint64_t block = 0) {
+    const VolumeId volume_id = list_volumes(pair_index, "data").volumes(0).id();
+    const Bytes data = world
+                           .run_task(read_volume(*pairs[pair_index].administrator, volume_id,
+                                                 block * kBlockSize, kBlockSize))
+                           .value();
+    return std::to_integer<uint8_t>(data.front());
+  }
+
+  // As a manager does. The result is that of the last run_move().
+  Task<Result<proto::MoveProgress>> drive_move(Move move) {
+    while (true) {
+      const auto progress = co_await run_move(operator_process, move);
+      if (!progress && progress.error().code == ErrorCode::kCancelled) co_return progress;
+      if (!progress) continue;
+      const Status status = co_await finish_move(operator_process, move, *progress);
+      if (status) co_return progress;
+    }
+  }
+  std::vector<std::string> list_awaited_hosts() {
+    const auto listing =
+        world.run_task(pairs[0].administrator->query_move(make_list_moves_query()));
+    const auto& names = listing.value().exports(0).progress().awaited_host_names();
+    return {names.begin(), names.end()};
+  }
+
+  // Each worker verifies its own blocks.
+  void start_workers(uint64_t count, Duration max_think_time) {
+    values_.resize(count * kBlocksPerWorker);
+    for (uint64_t index = 0; index < count; ++index) {
+      workers_.push_back(run_worker(index * kBlocksPerWorker, max_think_time));
+    }
+  }
+  void stop_workers_and_verify(size_t pair_index) {
+    world.run_for(100ms);
+    are_workers_stopped_ = true;
+    for (Task<>& worker : workers_) world.run_task(std::move(worker));
+    for (uint64_t block = 0; block < values_.size(); ++block) {
+      EXPECT_EQ(read_block_natively(pair_index, block), values_[block]) << "block " << block;
+    }
+  }
+
+  MultipathHost* host = nullptr;
+
+ private:
+  Task<> run_worker(uint64_t first_block, Duration max_think_time) {
+    Random& random = world.get_random();
+    while (!are_workers_stopped_) {
+      BlockCommand command{.block = first_block + random.draw_below(kBlocksPerWorker)};
+      if (random.draw_bool(0.7)) command.value = ++values_[command.block];
+      const BlockResult result = co_await host->execute_command(command);
+      EXPECT_EQ(result.outcome, BlockResult::Outcome::kSuccess);
+      EXPECT_TRUE(command.value || result.value == values_[command.block]) << command.block;
+      const Duration think_time = random.draw_duration({1us, max_think_time});
+      co_await sleep_for(operator_process, think_time);
+    }
+  }
+
+  HostProtocol protocol_;
+  std::deque<MultipathHost> hosts_;
+  std::vector<uint8_t> values_;  // By block.
+  bool are_workers_stopped_ = false;
+  std::vector<Task<>> workers_;
+};
+
+std::string format_protocol(HostProtocol protocol) {
+  return protocol == HostProtocol::kIscsi ? "iscsi" : "nvme";
+}
+
+class MoveInitiatorTest : public testing::TestWithParam<HostProtocol>, protected InitiatorCluster {
+ protected:
+  MoveInitiatorTest() : InitiatorCluster(GetParam()) {}
+
+  void move_volume(size_t source_index, size_t destination_index) {
+    ASSERT_TRUE(world.run_task(drive_move(begin_move(source_index, destination_index, {"data"}))));
+  }
+};
+
+TEST_P(MoveInitiatorTest, HostFollowsToTwoPoolsAndBack) {
+  start_workers(4, 20ms);
+  const std::string identity = host->paths[0]->volume_identity;
+  host->connect_pool(pairs[1].get_pool());
+  host->connect_pool(pairs[2].get_pool());
+  for (size_t source = 0; source < 3; ++source) {
+    const size_t destination = (source + 1) % 3;
+    const std::set former_ids{host->paths[2 * source]->group_id,
+                              host->paths[(2 * source) + 1]->group_id};
+    move_volume(source, destination);
+    world.run_for(2s);
+    for (size_t index = 0; index < host->paths.size(); ++index) {
+      const MultipathPath& path = *host->paths[index];
+      ASSERT_EQ(path.has_volume, index / 2 == destination) << index;
+      EXPECT_TRUE(!path.has_volume || path.volume_identity == identity) << index;
+      EXPECT_TRUE(!path.has_volume || !former_ids.contains(path.group_id)) << index;
+    }
+  }
+  stop_workers_and_verify(0);
+  EXPECT_LT(host->longest_latency, 250ms);
+}
+
+TEST_P(MoveInitiatorTest, CutoverWaitsForEachHostAndNamesIt) {
+  change_access([](proto::AccessCommand& command) { command.set_is_shared(true); });
+  MultipathHost& second = add_initiator("beta");
+  start_workers(2, 100ms);
+  auto mover = drive_move(begin_move(0, 1, {"data"}));
+  world.run_for(70s);
+  EXPECT_THAT(list_awaited_hosts(), ElementsAre("alpha", "beta"));
+  host->connect_pool(pairs[1].get_pool());
+  world.run_for(10s);
+  EXPECT_THAT(list_awaited_hosts(), ElementsAre("beta"));
+  second.connect_pool(pairs[1].get_pool());
+  ASSERT_TRUE(world.run_task(std::move(mover)));
+  stop_workers_and_verify(1);
+  EXPECT_LT(host->longest_latency, 250ms);
+  EXPECT_EQ(write_block(second, 1), BlockResult::Outcome::kSuccess);
+}
+
+TEST_P(MoveInitiatorTest, OperatorCanIgnoreAHostWithoutAPath) {
+  const MoveRequest request{pairs[0].get_pool(), pairs[1].get_pool(), {"data"}, 0, 0, {}, true};
+  const Move move = world.run_task(pairstore::begin_move(operator_process, request)).value();
+  ASSERT_TRUE(world.run_task(drive_move(move)));
+  host->connect_pool(pairs[1].get_pool());
+  EXPECT_EQ(write_block(*host, 1), BlockResult::Outcome::kSuccess);
+  EXPECT_EQ(read_block_natively(1), 1);
+}
+
+TEST_P(MoveInitiatorTest, HostThatOutrunsTheCopyIsSlowed) {
+  world.get_network()
+      .get_conditions(pairs[0].get_owner().get_machine(), pairs[1].get_owner().get_machine())
+      .bytes_per_second = 2 * kMiB;
+  host->connect_pool(pairs[1].get_pool());
+  const uint64_t& slowdown_count = get_test_hooks().probe_counts["move.hosts_slowed"] = 0;
+  start_workers(48, 20ms);
+  move_volume(0, 1);
+  stop_workers_and_verify(1);
+  EXPECT_GT(slowdown_count, 0);
+  EXPECT_LT(host->longest_latency, 1s);
+}
+
+// The host has tried the destination's path before the cutover, and then the source's.
+TEST_P(MoveInitiatorTest, DestinationRefusesAWriteFromBeforeTheCutover) {
+  host->connect_pool(pairs[1].get_pool());
+  const uint64_t& hold_count = get_test_hooks().probe_counts["move.hold_requested"] = 0;
+  const Move move = begin_move(0, 1, {"data"});
+  EXPECT_EQ(write_block(*host, 2), BlockResult::Outcome::kSuccess);
+  auto mover = drive_move(move);
+  wait_until([&] { return hold_count > 0; });
+  host->paths[2]->delay_write({.value = 1});
+  ASSERT_TRUE(world.run_task(std::move(mover)));
+  host->paths[2]->deliver_delayed_write();
+  world.run_for(3s);
+  EXPECT_EQ(read_block_natively(1), 2);
+}
+
+TEST_P(MoveInitiatorTest, SourceRefusesAWriteThatArrivesAfterTheCommit) {
+  host->connect_pool(pairs[1].get_pool());
+  const uint64_t& hold_count = get_test_hooks().probe_counts["move.hold_requested"] = 0;
+  const Move move = begin_move(0, 1, {"data"});
+  auto mover = run_move(operator_process, move);
+  wait_until([&] { return hold_count > 0; });
+  host->paths[0]->delay_write({.value = 1});
+  host->paths[0]->is_usable = false;
+  ASSERT_TRUE(world.run_task(std::move(mover)));
+  EXPECT_EQ(write_block(*host, 2), BlockResult::Outcome::kSuccess);
+  host->paths[0]->deliver_delayed_write();
+  world.run_for(1s);
+  ASSERT_TRUE(complete_move(move));
+  EXPECT_EQ(read_block_natively(1), 2);
+}
+
+TEST_P(MoveInitiatorTest, ClaimAndFenceMove) {
+  MultipathHost& second = add_initiator("beta");
+  EXPECT_EQ(write_block(*host, 1), BlockResult::Outcome::kSuccess);
+  change_access([](proto::AccessCommand& command) { command.set_writer_host_name("beta"); });
+  EXPECT_EQ(write_block(second, 2), BlockResult::Outcome::kSuccess);
+  for (MultipathHost* other : {host, &second}) other->connect_pool(pairs[1].get_pool());
+  move_volume(0, 1);
+  EXPECT_EQ(write_block(*host, 3), BlockResult::Outcome::kConflict);
+  EXPECT_EQ(write_block(second, 4), BlockResult::Outcome::kSuccess);
+  proto::Command release;
+  release.mutable_access()->set_volume_name("data");
+  release.mutable_access()->set_writer_host_name("");
+  ASSERT_TRUE(execute_command(1, release));
+  EXPECT_EQ(write_block(*host, 5), BlockResult::Outcome::kConflict);
+  EXPECT_EQ(read_block_natively(1), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, MoveInitiatorTest,
+                         testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
+                         [](const auto& test) { return format_protocol(test.param); });
+
+TEST(MoveReservationTest, NewSessionsTakeOverTheRegistrations) {
+  enum Action : uint8_t { kRegister = 0, kReserve = 1, kPreempt = 4 };
+  InitiatorCluster cluster(HostProtocol::kIscsi);
+  cluster.change_access([](proto::AccessCommand& command) { command.set_is_shared(true); });
+  MultipathHost& first = *cluster.host;
+  MultipathHost& second = cluster.add_initiator("beta");
+  const auto change_reservation = [&cluster](MultipathPath& path, Action action, uint64_t key,
+                                             uint64_t action_key) {
+    scsi::DataBuilder list;
+    list.append_field(8, key).append_field(8, action_key).append_field(8, 0);
+    // The type is Write Exclusive.
+    const iscsi::CommandRequest request{
+        .cdb = fmt::format("5f{:02x}0100000000001800", std::to_underlying(action)),
+        .data = copy_bytes(list.get_bytes())};
+    return cluster.world.run_task(dynamic_cast<IscsiMultipathPath&>(path).execute_request(request))
+        .value()
+        .status;
+  };
+  ASSERT_EQ(change_reservation(*first.paths[0], kRegister, 0, 1), scsi::StatusCode::kGood);
+  ASSERT_EQ(change_reservation(*second.paths[0], kRegister, 0, 2), scsi::StatusCode::kGood);
+  ASSERT_EQ(change_reservation(*first.paths[0], kReserve, 1, 0), scsi::StatusCode::kGood);
+  for (MultipathHost* host : {&first, &second}) host->connect_pool(cluster.pairs[1].get_pool());
+  ASSERT_TRUE(cluster.world.run_task(cluster.drive_move(cluster.begin_move(0, 1, {"data"}))));
+
+  EXPECT_EQ(cluster.write_block(first, 1), BlockResult::Outcome::kSuccess);
+  EXPECT_EQ(cluster.write_block(second, 2), BlockResult::Outcome::kConflict);
+  // The other host's key gives no access, and its own does on a path of another controller.
+  EXPECT_EQ(change_reservation(*second.paths[3], kPreempt, 1, 1),
+            scsi::StatusCode::kReservationConflict);
+  EXPECT_EQ(change_reservation(*second.paths[3], kPreempt, 2, 1), scsi::StatusCode::kGood);
+  EXPECT_EQ(cluster.write_block(second, 3), BlockResult::Outcome::kSuccess);
+  EXPECT_EQ(cluster.write_block(first, 4), BlockResult::Outcome::kConflict);
+  EXPECT_EQ(cluster.read_block_natively(1), 3);
+}
+
+enum class InitiatorFault : uint8_t { kSourceKilled, kDestinationKilled, kMoverKilled, kCancelled };
+
+constexpr std::array kInitiatorSteps{
+    "move.round_started",        "move.standby_mappings_updated", "move.host_path_awaited",
+    "move.hold_requested",       "move.commit_requested",         "move.commit_applied",
+    "move.activation_requested", "move.path_release_requested",   "move.finished"};
+
+void run_move_under_initiator(HostProtocol protocol, InitiatorFault fault, std::string_view step,
+                              uint64_t seed) {
+  InitiatorCluster cluster(protocol, seed);
+  World& world = cluster.world;
+  cluster.host->connect_pool(cluster.pairs[1].get_pool());
+  cluster.start_workers(4, 40ms);
+  const Move move = cluster.begin_move(0, 1, {"data"});
+  const uint64_t& step_count = get_test_hooks().probe_counts[step] = 0;
+  auto mover = cluster.drive_move(move);
+  cluster.wait_until([&] { return step_count > 0; });
+  if (world.get_random().draw_bool()) world.run_for(world.get_random().draw_duration({0us, 400us}));
+  bool is_cancelled = false;
+  if (fault == InitiatorFault::kCancelled) {
+    is_cancelled = world.run_task(cancel_move(cluster.operator_process, move, "test")).has_value();
+  } else if (fault == InitiatorFault::kMoverKilled) {
+    mover = {};
+    world.run_for(4s);  // Longer than the source holds commands.
+    mover = cluster.drive_move(move);
+  } else {
+    SimulatedController& owner =
+        cluster.pairs[fault == InitiatorFault::kSourceKilled ? 0 : 1].get_owner();
+    owner.kill();
+    world.run_for(3s);
+    owner.start();
+  }
+  EXPECT_EQ(world.run_task(std::move(mover)).has_value(), !is_cancelled);
+  world.run_for(3s);
+  const size_t holder_index = is_cancelled ? 0 : 1;
+  cluster.stop_workers_and_verify(holder_index);
+  for (size_t index = 0; index < cluster.host->paths.size(); ++index) {
+    // The host cannot rescan a subsystem that a restarted controller no longer has.
+    const MultipathPath& path = *cluster.host->paths[index];
+    EXPECT_TRUE(path.has_volume == (index / 2 == holder_index) || !path.is_usable) << index;
+  }
+  // A failed iSCSI path returns at its next check, and a cutover needs a mover.
+  const Duration max_latency = fault == InitiatorFault::kCancelled     ? 250ms
+                               : fault == InitiatorFault::kMoverKilled ? 5500ms
+                                                                       : 2500ms;
+  EXPECT_LT(cluster.host->longest_latency, max_latency);
+}
+
+class MoveInitiatorFaultTest
+    : public testing::TestWithParam<std::tuple<HostProtocol, InitiatorFault>> {};
+
+// --gtest_repeat=N runs further seeds.
+TEST_P(MoveInitiatorFaultTest, NoRequestFailsAndNoWriteIsLost) {
+  static std::map<ParamType, uint64_t> seeds;
+  for (const char* step : kInitiatorSteps) {
+    const uint64_t seed = ++seeds[GetParam()];
+    SCOPED_TRACE(fmt::format("seed {}, at {}", seed, step));
+    run_move_under_initiator(std::get<0>(GetParam()), std::get<1>(GetParam()), step, seed);
+  }
+}
+
+std::string format_fault_case(
+    const testing::TestParamInfo<MoveInitiatorFaultTest::ParamType>& test) {
+  constexpr std::array kNames{"source_killed", "destination_killed", "mover_killed", "cancelled"};
+  return fmt::format("{}_{}", format_protocol(std::get<0>(test.param)),
+                     kNames.at(std::to_underlying(std::get<1>(test.param))));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, MoveInitiatorFaultTest,
+    testing::Combine(testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
+                     testing::Values(InitiatorFault::kSourceKilled,
+                                     InitiatorFault::kDestinationKilled,
+                                     InitiatorFault::kMoverKilled, InitiatorFault::kCancelled)),
+    format_fault_case);
+
+}  // namespace
+}  // namespace pairstore::simulation
