@@ -200,10 +200,6 @@ void remove_fifth_level_fields(proto::VolumeAccess& access) {
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_generation();
   for (auto& writer : *access.mutable_writers()) writer.clear_allows_duplicate_writes();
   access.clear_target_identity();
-  if (!access.has_persistent_reservation()) return;
-  for (auto& registration : *access.mutable_persistent_reservation()->mutable_registrations()) {
-    registration.mutable_registrant()->clear_has_moved();
-  }
 }
 
 proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {

@@ -8,6 +8,7 @@ from typing import Iterator, Union
 from faults.portal_host import ConnectMixin, IscsiPortalHost
 from harness.cluster import BUILD_DIRECTORY, Cluster
 from harness.guest import Guest
+from harness.guest_kernel import LINUX_6_1
 from harness.guest_packages import unpack_packages
 from harness.iscsi_host import GUEST_PACKAGES, MULTIPATH_DIRECTORY
 from harness.namespace import Namespace
@@ -32,7 +33,8 @@ def start_reachable_cluster(unstarted_cluster: Cluster, pair_count: int) -> Iter
     with (contextlib.closing(Namespace()) as namespace,
           unstarted_cluster.with_prefix(namespace.command_prefix) as cluster):
         namespace.configure(f"address add {TARGET_ADDRESS}/32 dev lo")
-        cluster.start("--pairs", pair_count, settings={"giveback.automatic": False}).stop()
+        cluster.start("--pairs", pair_count,
+                      settings={"giveback.automatic": False, "tls.mode": "never"}).stop()
         tables = cluster.config_path.read_text().split("\n\n")
         cluster.config_path.write_text("\n\n".join(
             re.sub(r'(?m)^((nvme_|iscsi_)?address = ")127.0.0.1', rf"\g<1>{TARGET_ADDRESS}", table)
@@ -58,7 +60,8 @@ def start_moving_host(cluster: Cluster, directory: Path, protocol: str,
         else:
             host = NvmeConnectHost(cluster, guest)
             cluster.run("host", "create", HOST_NAMES[protocol], "--nqn", HOST_NQN,
-                        "--allow-nqn-alone", "--output", host.host_file)
+                        "--output", host.host_file,
+                        *(["--allow-nqn-alone"] if kernel_package == LINUX_6_1 else []))
         host.host_file.write_text("\n\n".join(
             table for table in host.host_file.read_text().split("\n\n")
             if not re.search(r'name = "pair[1-9]', table)))

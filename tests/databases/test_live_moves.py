@@ -88,7 +88,8 @@ def test_pair_is_replaced_under_three_protocols(unstarted_cluster, tmp_path):
     """It prints each host's longest pause."""
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(start_reachable_cluster(unstarted_cluster, pair_count=2))
-        cluster.run("pair", "remove", "pair1")
+        for subcommand in ("drain", "remove"):
+            cluster.run("pair", subcommand, "pair1")
         hosts = {protocol: stack.enter_context(
             start_moving_host(cluster, tmp_path / protocol, protocol, LINUX_6_1))
             for protocol in HOST_NAMES}

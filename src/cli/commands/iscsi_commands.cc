@@ -90,13 +90,18 @@ Task<Status> list_luns(std::shared_ptr<IscsiArguments> arguments, Runtime& runti
   Json luns = Json::array();
   Status first_error;
   bool has_target = false;
+  bool has_host = false;
   for (const PoolView& view : views) {
     if (list_target_addresses(view, kIscsiProtocol).empty()) continue;
     has_target = true;
     const Status status = co_await fetch_luns(runtime, view, arguments->host_name, &luns);
-    if (first_error) first_error = status;
+    // The pools of a removed pair lack the hosts that were registered since.
+    const bool lacks_host = !status && status.error().code == ErrorCode::kNotFound;
+    has_host |= status.has_value();
+    if (first_error && !lacks_host) first_error = status;
   }
   if (!has_target) co_return make_no_target_error(views, kIscsiProtocol);
+  if (first_error && !has_host) co_return make_missing_host_error(arguments->host_name);
   if (first_error || !luns.empty()) {
     arguments->is_json ? print_json({{"luns", luns}}) : print_lun_table(luns);
   }

@@ -143,6 +143,7 @@ void AdminQueue::repeat_activation_event() {
 }
 
 void AdminQueue::remove_usable_volumes(std::set<VolumeId>& volume_ids) const {
+  if (!has_read_ana_log_) return;  // The host has no native multipath.
   for (const auto& [namespace_id, time] : identification_times_) {
     if (subsystem_.runtime.get_time() - time >= kNamespaceScanDuration) {
       volume_ids.erase(namespaces_.at(namespace_id).volume_id);

@@ -541,6 +541,8 @@ bool Association::is_connecting() const {
          !last_queue_age_.has_exceeded(kQueueConnectTimeout);
 }
 
+bool Association::is_recent() const { return !last_queue_age_.has_exceeded(kReconnectTimeout); }
+
 bool Association::is_host_reachable(Duration idle_timeout) const {
   return is_live_path() && (has_keep_alive_timeout() || !inactivity_.has_exceeded(idle_timeout));
 }

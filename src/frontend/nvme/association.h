@@ -10,6 +10,9 @@ namespace pairstore::nvme {
 
 class Association;
 
+// Outlasts Linux's default reconnect delay of 10 s.
+inline constexpr Duration kReconnectTimeout = std::chrono::seconds(15);
+
 struct Queue {
   uint64_t connection_id = 0;
   std::string peer_address;
@@ -96,6 +99,8 @@ class Association {
   [[nodiscard]] bool is_live_path() const { return !io_queues_.empty() && is_in_use(); }
   // True if the host is still adding the I/O queues that it has announced.
   [[nodiscard]] bool is_connecting() const;
+  // True if the host has connected so recently that its paths to other subsystems may yet follow.
+  [[nodiscard]] bool is_recent() const;
   // As is_live_path(), but a host without a keep-alive timeout must have sent a command within
   // idle_timeout.
   [[nodiscard]] bool is_host_reachable(Duration idle_timeout) const;

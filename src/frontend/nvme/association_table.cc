@@ -72,6 +72,20 @@ bool AssociationTable::has_live_path(CredentialId credential_id) const {
   return std::ranges::any_of(list_associations(credential_id), &Association::is_live_path);
 }
 
+bool AssociationTable::lacks_subsystem(const HostIdentity& host) const {
+  const HostView* view = subsystem_.hosts ? subsystem_.hosts->find_host(host.nqn) : nullptr;
+  if (view == nullptr) return false;
+  std::set<std::optional<SubsystemName>> live_names;
+  for (const Association* association : list_associations(host.credential_id)) {
+    if (!association->is_live_path()) continue;
+    live_names.insert(association->get_subsystem_name());
+    if (association->get_subsystem_name() == subsystem_.get_name()) live_names.insert(std::nullopt);
+  }
+  return std::ranges::any_of(*view->volumes, [&live_names](const auto& entry) {
+    return !live_names.contains(entry.second.subsystem);
+  });
+}
+
 bool AssociationTable::has_standby_paths(CredentialId credential_id,
                                          std::set<VolumeId> volume_ids) const {
   for (const Association* association : list_associations(credential_id)) {

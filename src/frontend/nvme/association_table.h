@@ -23,6 +23,8 @@ class AssociationTable {
   // Returns null if the association is unknown or closed.
   Association* find_association(const std::string& subsystem_nqn, uint16_t controller_id);
   [[nodiscard]] bool has_live_path(CredentialId credential_id) const;
+  // True if the host has a volume in a subsystem to which it has no live path.
+  [[nodiscard]] bool lacks_subsystem(const HostIdentity& host) const;
   // See FrontEnd.
   [[nodiscard]] bool has_standby_paths(CredentialId credential_id,
                                        std::set<VolumeId> volume_ids) const;

@@ -11,10 +11,10 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxConnectionCount = 65536;
 constexpr const char* kInvalidTlsKeyReason = "the TLS key is not valid for this host";
-// Linux's default reconnect delay is 10 s, and its default controller loss timeout 600 s.
+// Linux's default controller loss timeout is 600 s.
 constexpr ProtocolTraits kTraits{.name = "nvme",
                                  .instance_name = kStockInstanceName,
-                                 .reconnect_timeout = std::chrono::seconds(15),
+                                 .reconnect_timeout = kReconnectTimeout,
                                  .path_loss_timeout = std::chrono::minutes(10)};
 
 bool is_queue_closed(const Queue& queue) {
@@ -161,7 +161,9 @@ std::vector<HostPath> Target::list_paths() const {
   for (const auto& [id, association] : associations_.get_associations()) {
     if (!association.get_host()) continue;
     if (association.is_live_path()) {
-      paths.emplace_back(association.get_path()).is_probing = association.is_connecting();
+      paths.emplace_back(association.get_path()).is_probing =
+          association.is_connecting() ||
+          (association.is_recent() && associations_.lacks_subsystem(*association.get_host()));
     } else if (association.has_missed_keep_alive(Duration::zero())) {
       paths.emplace_back(association.get_path()).is_silent = true;
     }

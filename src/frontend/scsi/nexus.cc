@@ -136,7 +136,7 @@ void Nexus::remove_usable_volumes(VolumeIds& volume_ids) const {
 void Nexus::start_probes() {
   const TimePoint now = port_.get_options().clock.get_time();
   probe_start_time_ = now;
-  for (auto& [lun, unit] : units_) unit.probe.start(now);
+  for (auto& [lun, unit] : units_) unit.probe.start(now, unit.volume.is_standby());
 }
 
 bool Nexus::has_running_probe(Duration timeout) const {
@@ -152,7 +152,7 @@ void Nexus::update_probe(LogicalUnit& unit, const CommandType& type) {
   const Clock& clock = port_.get_options().clock;
   if (!std::exchange(unit.is_addressed, true)) {
     ++addressed_unit_count_;
-    if (unit.volume.is_standby()) unit.probe.start(clock.get_time());
+    if (unit.volume.is_standby()) unit.probe.start(clock.get_time(), /*is_for_move=*/true);
   }
   if (type.execute == read_capacity) unit.probe.record_scan(clock.get_time());
   // A check fails during a transition, and Linux's kernel then polls with the same command.

@@ -20,8 +20,9 @@ class PathProbe {
   static constexpr Duration kCheckDuration = std::chrono::milliseconds(500);
 
   // The host has logged in, or is about to fail this path because its port is in standby.
-  void start(TimePoint now) {
-    deadline_ = now + kMaxProbeDuration;
+  // A move waits for the checks without a timeout, because a host without them cannot follow it.
+  void start(TimePoint now, bool is_for_move = false) {
+    deadline_ = is_for_move ? TimePoint::max() : now + kMaxProbeDuration;
     discard_checks();
   }
   // For a command that the standby has refused, after which the host fails the path again.

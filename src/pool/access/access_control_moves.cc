@@ -12,6 +12,14 @@ bool is_fence_of(const proto::VolumeAccess::Fence& fence, const WriterSession& w
   return get_stored_identity(fence, fence.host_name()).contains(writer.identity);
 }
 
+void mark_moved_registrants(proto::VolumeAccess& access, bool has_moved) {
+  if (!access.has_persistent_reservation()) return;
+  for (auto& registration : *access.mutable_persistent_reservation()->mutable_registrations()) {
+    proto::Registrant& registrant = *registration.mutable_registrant();
+    registrant.set_has_moved(has_moved && !registrant.initiator_port_name().empty());
+  }
+}
+
 }  // namespace
 
 proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) const {
@@ -21,6 +29,7 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
   if (access.persistent_reservation().registrations().empty()) {
     access.clear_persistent_reservation();  // So that a pool below level 3 accepts the volume.
   }
+  mark_moved_registrants(access, /*has_moved=*/false);
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();
   for (auto& writer : *access.mutable_writers()) {
     writer.clear_expired_client_ids();
@@ -105,12 +114,7 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
       fence.mutable_identity()->clear_controller_mask();
     }
   }
-  if (claims_.has_single_writers() && access.has_persistent_reservation()) {
-    for (auto& registration : *access.mutable_persistent_reservation()->mutable_registrations()) {
-      proto::Registrant& registrant = *registration.mutable_registrant();
-      registrant.set_has_moved(!registrant.initiator_port_name().empty());
-    }
-  }
+  mark_moved_registrants(access, /*has_moved=*/claims_.has_single_writers());
   adopt_standby_mappings(volume_id, access);
   replace_volume(volume_id, access);
 }
