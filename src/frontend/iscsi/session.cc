@@ -1,6 +1,5 @@
 #include "frontend/iscsi/session.h"
 
-#include "base/test_hooks.h"
 #include "frontend/iscsi/command_pdu.h"
 #include "protocol/endpoints.h"
 
@@ -77,9 +76,7 @@ void Session::set_volumes(const SharedMappedVolumes& volumes) {
   const scsi::Nexus::UnitChanges changes = nexus_.set_volumes(*volumes);
   if (changes.has_other_luns) request_scan();
   // A write that the host has sent here earlier may have been retried in the move's source.
-  if (changes.has_activated_unit && !is_mutation_enabled("move-late-write")) {
-    host_.guard.begin_epoch();
-  }
+  if (changes.has_activated_unit) host_.guard.begin_epoch();
 }
 
 // A unit attention reaches only a host that sends a command to one of its remaining LUNs.

@@ -1,7 +1,5 @@
 #include "frontend/nvme/admin_queue.h"
 
-#include "base/test_hooks.h"
-
 namespace pairstore::nvme {
 namespace {
 
@@ -127,8 +125,7 @@ void AdminQueue::record_phase_change(uint32_t namespace_id, const Namespace& vol
   ++ana_change_count_;
   if (!volume.is_standby()) {
     activation_time_ = subsystem_.runtime.get_time();
-    if (has_io_queues && !is_mutation_enabled("move-late-write"))
-      unproven_ids_.insert(namespace_id);
+    if (has_io_queues) unproven_ids_.insert(namespace_id);
   }
   if (has_io_queues || has_read_ana_log_) pending_events_ |= kAnaEvent.mask;
 }

@@ -44,7 +44,8 @@ class NvmeMultipathPath final : public MultipathPath {
 
   Task<> maintain_path() override {
     while (!is_abandoned_) {
-      if (co_await connect_queues()) co_await handle_events();
+      const bool is_connected = co_await connect_queues();
+      if (is_connected) co_await handle_events();
       is_usable = false;
       co_await sleep_for(process_, kHostCheckInterval);
     }
