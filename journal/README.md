@@ -58,6 +58,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5303](5303-a-survivor-with-one-shelf.md) A survivor with one shelf
 - [5003](5003-an-empty-partner-rules-out-nothing.md) An empty partner rules out nothing
 - [5004](5004-the-write-path-and-what-is-left.md) The write path, and what is left
+- [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
+- [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 
 ## Ownership, detection and takeover
 
@@ -122,6 +124,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [0901](0901-idle-disks-are-not-fast-disks.md) An idle disk with a rate limit is not a fast disk
 - [1000](1000-suspended-writes-keep-their-turn.md) Suspended writes keep their turn
 - [1001](1001-neighbours-on-quiet-machines.md) Neighbours on quiet machines
+- [6100](6100-promoting-large-requests.md) Large requests beside thousands of small connections
 
 ## Store, checkpoints and space
 
