@@ -13,7 +13,8 @@ from harness.guest_packages import unpack_packages
 from harness.iscsi_host import GUEST_PACKAGES, MULTIPATH_DIRECTORY
 from harness.namespace import Namespace
 from harness.nvme_host import HOST_NQN, NvmeHost
-from harness.stock_host import HOST_NAME, TARGET_ADDRESS, TESTS_DIRECTORY
+from harness.stock_host import GUEST_TIMEOUT_SECONDS, HOST_NAME, TARGET_ADDRESS, TESTS_DIRECTORY
+from harness.waiting import wait_until
 
 HOST_NAMES = {"iscsi": HOST_NAME, "nvme": "nvme-guest"}
 
@@ -67,3 +68,10 @@ def start_moving_host(cluster: Cluster, directory: Path, protocol: str,
             if not re.search(r'name = "pair[1-9]', table)))
         host.copy_host_file()
         yield host
+
+
+def wait_for_path_count(host: MovingHost, expected_count: int) -> None:
+    """The count is of the kernel's SCSI devices and NVMe controllers."""
+    script = "ls -d /sys/class/scsi_disk/* /sys/class/nvme/* 2>/dev/null | wc -l"
+    wait_until(lambda: int(host.guest.run(script)) == expected_count,
+               f"the host has {expected_count} paths", GUEST_TIMEOUT_SECONDS, interval=0.5)

@@ -5,7 +5,8 @@ import contextlib
 import pytest
 
 from databases.guest_postgres import GuestPostgres, check_kernel_log
-from databases.moving_hosts import HOST_NAMES, start_moving_host, start_reachable_cluster
+from databases.moving_hosts import (HOST_NAMES, start_moving_host, start_reachable_cluster,
+                                    wait_for_path_count)
 from harness.gateway import Gateway
 from harness.guest_kernel import LINUX_6_1, LINUX_6_12
 from harness.hosts import register_host
@@ -16,13 +17,6 @@ from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
 pytestmark = [pytest.mark.extended, pytest.mark.timeout(1800)]
-
-
-def wait_for_path_count(host, expected_count):
-    """The count is of the kernel's SCSI devices and NVMe controllers."""
-    script = "ls -d /sys/class/scsi_disk/* /sys/class/nvme/* 2>/dev/null | wc -l"
-    wait_until(lambda: int(host.guest.run(script)) == expected_count,
-               f"the host has {expected_count} paths", GUEST_TIMEOUT_SECONDS, interval=0.5)
 
 
 @pytest.mark.parametrize("kernel_package", [LINUX_6_1, LINUX_6_12])
