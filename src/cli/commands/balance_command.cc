@@ -24,8 +24,7 @@ struct BalanceArguments {
 
 std::string describe_planned_move(const Json& move) {
   return fmt::format("move {} ({}, {:.0f}% of a controller's load) from {} to {}, because {}",
-                     format_volume_names(move.at("volumes")),
-                     format_rounded_size(move.at("size_bytes")),
+                     format_names(move.at("volumes")), format_rounded_size(move.at("size_bytes")),
                      100 * move.at("survivor_load").get<double>(), move.value("source", ""),
                      move.value("destination", ""), move.value("reason", ""));
 }

@@ -50,7 +50,7 @@ std::string format_progress(const Json& move) {
 }
 
 void print_move(const Json& move) {
-  const std::string names = format_volume_names(move.at("volumes"));
+  const std::string names = format_names(move.at("volumes"));
   const std::string destination = move.at("destination");
   if (move.at("state") == "finished") {
     fmt::print("moved {} to pool {}: copied {:.1f} MiB, cutover {:.1f} ms\n", names, destination,
@@ -82,8 +82,8 @@ Status list_moves(const ApiCaller& api, const MoveArguments& arguments) {
       api.send_request("GET", "/v1/moves"), arguments.is_json, [](const Json& listing) {
         Table table{{"VOLUMES", "SOURCE", "DESTINATION", "STATE", "COPIED"}};
         for (const Json& move : listing.at("moves")) {
-          table.push_back({format_volume_names(move["volumes"]), move["source"],
-                           move["destination"], move["state"], format_progress(move)});
+          table.push_back({format_names(move["volumes"]), move["source"], move["destination"],
+                           move["state"], format_progress(move)});
         }
         print_table(table);
       });
@@ -139,8 +139,8 @@ Status drain_group(const ApiCaller& api, const MoveArguments& arguments, const J
     errors.push_back(status.error());
     return {};
   }
-  print_notice(fmt::format("moving {} separately: {}", format_volume_names(volume_names),
-                           status.error().message));
+  print_notice(
+      fmt::format("moving {} separately: {}", format_names(volume_names), status.error().message));
   for (const Json& subgroup : subgroups) {
     status = move_group(api, arguments, plan, subgroup, "recorded");
     if (!status && status.error().is_retryable()) return status;
@@ -167,7 +167,7 @@ Status drain_pair(const ApiCaller& api, const MoveArguments& arguments) {
 
 Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
   for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
-    const std::string names = format_volume_names(move->at("volumes"));
+    const std::string names = format_names(move->at("volumes"));
     if (move->at("state") == "cancelled") {
       return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
                         move->at("cancel_reason").get<std::string>());
@@ -182,7 +182,7 @@ Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
   return move;
 }
 
-std::string format_volume_names(const Json& names) {
+std::string format_names(const Json& names) {
   auto printed_names = names.get<std::vector<std::string>>();
   if (names.size() > kMaxPrintedNameCount) {
     printed_names.resize(kMaxPrintedNameCount);

@@ -12,6 +12,6 @@ Status move_volume_group(const ApiCaller& api, const Json& volume_names,
                          const std::string& pair_name, const std::string& destination_name,
                          uint64_t max_bytes_per_second);
 // Abbreviates a long list.
-std::string format_volume_names(const Json& names);
+std::string format_names(const Json& names);
 
 }  // namespace pairstore
