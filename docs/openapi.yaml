@@ -1218,6 +1218,32 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/FailoverResults'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/controllers/{name}/measure:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    post:
+      summary: Saturate a controller, and store its capacity for balancing
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                duration_seconds: {type: integer, minimum: 1, maximum: 10, default: 10}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [capacity_writes_per_second]
+                properties:
+                  capacity_writes_per_second: {type: number}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
@@ -1272,8 +1298,13 @@ components:
           items: {type: number}
     BalancePlan:
       type: object
-      required: [moves, unresolved, notes]
+      required: [moves, unresolved, notes, pairs, unmeasured_controllers]
       properties:
+        pairs:
+          description: Before the moves, in 8 KiB writes per second.
+          type: array
+          items: {type: object, required: [name, writes_per_second, capacity_writes_per_second]}
+        unmeasured_controllers: {type: array, items: {type: string}, description: Empty while no pair has a relevant load.}
         moves:
           description: Start each with POST /v1/moves.
           type: array
@@ -1436,6 +1467,9 @@ components:
         from: {type: string, description: A pair. The request fails if the volumes are in another.}
         to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
         max_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        ignore_host_paths:
+          type: boolean
+          description: The cutover waits at most 30 s for the paths of NVMe and iSCSI hosts.
     Move:
       type: object
       additionalProperties: false
@@ -1452,6 +1486,10 @@ components:
         copied_bytes: {type: integer, format: int64, minimum: 0}
         total_bytes: {type: integer, format: int64, minimum: 0}
         write_limit_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        awaited_hosts:
+          type: array
+          items: {type: string}
+          description: Up to 20 hosts without a path to the destination, for which the cutover waits
         cutover_ms: {type: number}
         cancel_reason: {type: string}
         warning: {type: string, description: 'Only from the request that begins the move'}
