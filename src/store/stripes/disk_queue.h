@@ -7,9 +7,9 @@
 
 #include "base/slot_pool.h"
 #include "runtime/clock.h"
-#include "runtime/latency_estimator.h"
 #include "shelf/disk_array.h"
 #include "store/stripes/decaying_duration.h"
+#include "store/stripes/read_latency_meter.h"
 
 namespace pairstore::stripes {
 
@@ -62,9 +62,14 @@ class DiskQueue {
   // True while a read of verify_readable() fails: that of a repaired range, or that of an unrelated
   // block after any read error.
   [[nodiscard]] bool is_unreadable() const { return unreadable_range_.has_value(); }
-  [[nodiscard]] const LatencyEstimator& get_read_latency() const { return read_latency_; }
+  [[nodiscard]] const ReadLatencyMeter& get_read_latency() const { return read_latency_; }
   // Returns the age of the oldest outstanding read, or zero.
   [[nodiscard]] Duration get_read_age() const;
+  // Returns for how long reads have been outstanding without the success of any. Unlike their age,
+  // it stays short on a saturated disk.
+  [[nodiscard]] Duration get_read_silence() const {
+    return std::min(get_read_age(), busy_time_ - last_read_busy_time_);
+  }
   // True if a read should measure a disk that reads avoid. Such reads leave it mostly idle.
   [[nodiscard]] bool is_read_sample_due() const;
   // Returns the time without any answer while operations were outstanding.
@@ -145,9 +150,10 @@ class DiskQueue {
   std::unique_ptr<Timer> verification_timer_;
   std::optional<Range> unreadable_range_;
   size_t pending_verification_count_ = 0;
-  Duration busy_time_{};  // The sum of all ticks with outstanding operations.
+  Duration busy_time_{};            // The sum of all ticks with outstanding operations.
+  Duration last_read_busy_time_{};  // busy_time_ at the last successful read.
   Duration inactivity_{};
-  LatencyEstimator read_latency_{kMinReadTimeout};
+  ReadLatencyMeter read_latency_{kMinReadTimeout};
   TimePoint next_read_sample_time_;
   DecayingDuration max_latency_;
   DecayingDuration checkpoint_time_;
