@@ -29,6 +29,13 @@ void add_shelf_state(proto::PoolStatus& status, const stripes::ShelfMask& used_s
   status.add_shelves(is_used ? state : proto::PoolStatus::SHELF_STATE_UNUSED);
 }
 
+void add_shelf_processes(const ShelfReservation& reservation, proto::PoolStatus& status) {
+  for (size_t index = 0; index < reservation.get_shelf_count(); ++index) {
+    const auto& state = reservation.get_shelf_state(index);
+    *status.add_shelf_processes() = state ? state->process() : proto::ProcessStatus();
+  }
+}
+
 bool is_shelf_complete(Ownership& ownership, size_t shelf_index) {
   Mailbox& mailbox = ownership.get_mailbox();
   if (shelf_index >= kQuorumShelfCount) {
@@ -107,10 +114,7 @@ proto::PoolStatus Coordinator::get_status() const {
   }
 
   status.set_is_serving(true);
-  for (size_t index = 0; index < shelves_.size(); ++index) {
-    const auto& state = ownership_->get_mailbox().get_reservation().get_shelf_state(index);
-    *status.add_shelf_processes() = state ? state->process() : proto::ProcessStatus();
-  }
+  add_shelf_processes(ownership_->get_mailbox().get_reservation(), status);
   status.set_mirror_obstacle(ownership_->get_replicator().get_mirror_obstacle());
   status.set_local_log_obstacle(ownership_->get_replicator().get_local_log_obstacle());
   // An operator relies on in_sync, so it is shown only once it has a majority.
