@@ -8,7 +8,7 @@ TOOLCHAIN_PACKAGES=(
   sysroot_linux-64=2.34 gxx_linux-64=12 openssl=3.0 cli11=2.3 fmt=9 isa-l=2 libabseil=20220623
   libboost-headers=1.82 libgcrypt-devel=1 libnl=3 libprotobuf=3.21 liburing=2 mimalloc=3
   nlohmann_json=3.11 patchelf prometheus-cpp=1 spdlog=1.11 tomlplusplus=3.3 util-linux=2
-  xxhash=0.8
+  lz4-c=1.9 xxhash=0.8
 )
 output_directory=$PWD/build/portable
 toolchain=$PAIRSTORE_CACHE_DIRECTORY/toolchain-$(sha256sum <<<"${TOOLCHAIN_PACKAGES[*]}" | cut -c 1-12)

@@ -22,6 +22,15 @@ constexpr uint32_t shift_by_bit(uint32_t crc) {
   return (crc >> 1U) ^ ((crc & 1U) * kReflectedPolynomial);
 }
 
+// Inverts shift_by_bit(), which sets the top bit exactly if it has added the polynomial.
+uint32_t unshift_by_bytes(uint32_t crc, size_t byte_count) {
+  for (size_t bit = 0; bit < byte_count * CHAR_BIT; ++bit) {
+    const uint32_t top_bit = crc >> 31U;
+    crc = ((crc ^ (top_bit * kReflectedPolynomial)) << 1U) | top_bit;
+  }
+  return crc;
+}
+
 // Returns the CRC register after a sector of zeroes, which is linear in its previous value.
 constexpr uint32_t shift_by_sector(uint32_t crc) {
   for (size_t bit = 0; bit < kSectorSize * CHAR_BIT; ++bit) crc = shift_by_bit(crc);
@@ -83,12 +92,11 @@ bool is_single_bit_error(uint32_t actual_crc, uint32_t expected_crc, uint64_t si
 }
 
 uint32_t compute_prefix_difference(uint32_t difference) {
-  // Inverts shift_by_bit(), which sets the top bit exactly if it has added the polynomial.
-  for (size_t bit = 0; bit < kSectorSize * CHAR_BIT; ++bit) {
-    const uint32_t top_bit = difference >> 31U;
-    difference = ((difference ^ (top_bit * kReflectedPolynomial)) << 1U) | top_bit;
-  }
-  return difference;
+  return unshift_by_bytes(difference, kSectorSize);
+}
+
+uint32_t compute_crc32c_suffix(uint32_t prefix_crc, uint32_t expected_crc) {
+  return unshift_by_bytes(~expected_crc, sizeof(uint32_t)) ^ ~prefix_crc;
 }
 
 bool is_single_bit_xxh3_error(ByteSpan sector, uint32_t difference) {

@@ -38,6 +38,9 @@ bool is_single_bit_error(uint32_t actual_crc, uint32_t expected_crc, uint64_t si
 // difference.
 uint32_t compute_prefix_difference(uint32_t difference);
 
+// Returns the 4 bytes that give data with the CRC32C prefix_crc the CRC32C expected_crc.
+uint32_t compute_crc32c_suffix(uint32_t prefix_crc, uint32_t expected_crc);
+
 // True if flipping one bit of sector changes its kXxh3 checksum by the XOR difference. Tries each.
 bool is_single_bit_xxh3_error(ByteSpan sector, uint32_t difference);
 

@@ -39,6 +39,7 @@ enum class Feature : uint8_t {
   kFamilyRuns = 3,
   kMetadataRedundancy = 4,
   kLostSectorMasks = 5,  // In location entries.
+  kCompression = 5,
   kDataShelves = 5,
   kUnequalDisks = 5,   // Disks with different extent counts.
   kAdaptiveRates = 5,  // The default rates of the rebuild and the scrub are "auto".

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/numeric/int128.h>
 
 #include <map>
 #include <memory>
@@ -95,6 +97,9 @@ struct BlockWrite {
   [[nodiscard]] std::pair<VolumeId, uint64_t> get_key() const { return {volume_id, block_index}; }
 };
 
+// By volume ID. A lineage ID is part of the tweak with which the volume's blocks are encrypted.
+using LineageIds = absl::flat_hash_map<VolumeId, VolumeId>;
+
 // The changes since the previous checkpoint, applied in the order of the members.
 struct CheckpointBatch {
   std::vector<VolumeOperation> volume_operations;
@@ -113,6 +118,9 @@ struct CheckpointBatch {
   // Optional. Returns the checksum of each write that lacks one, also in later_batches, from the
   // address of its data. It runs on the store's thread.
   std::function<uint32_t(const std::byte* data)> find_checksum;
+  // The volumes whose writes are compressed, also in later_batches. It has no effect on a volume
+  // that was first written without it, or on the copies of such a volume.
+  LineageIds compressed_volumes;
 };
 
 // How a volume differs from a base volume before end_block. Both lists are sorted.
@@ -161,6 +169,19 @@ struct ExclusiveBlockCounts {
 struct SharedBlockCount {
   uint64_t block_count = 0;
   std::optional<uint64_t> next_block;  // Nullopt after the last part.
+};
+
+// The size of some data blocks before and after compression.
+struct CompressedSize {
+  uint64_t logical_bytes = 0;
+  uint64_t stored_bytes = 0;  // An upper bound, and at most logical_bytes.
+
+  [[nodiscard]] uint64_t get_saved_bytes() const { return logical_bytes - stored_bytes; }
+  // Returns the share of stored_bytes that an average part of the blocks has.
+  [[nodiscard]] uint64_t estimate_stored_bytes(uint64_t part_logical_bytes) const {
+    if (stored_bytes == logical_bytes) return part_logical_bytes;
+    return static_cast<uint64_t>(absl::uint128(part_logical_bytes) * stored_bytes / logical_bytes);
+  }
 };
 
 // The blocks that a store has appended since it was opened, without stripe headers and parity.
@@ -254,6 +275,10 @@ class Store {
 
   // Returns the used bytes of get_usage(), and is cheap enough for every write.
   [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
+  // Returns by how much compression has reduced get_used_bytes(). It is as cheap.
+  [[nodiscard]] virtual uint64_t get_saved_bytes() const = 0;
+  // Returns the size of the volume and all its copies. The other figures of a volume are logical.
+  [[nodiscard]] virtual CompressedSize get_family_size(VolumeId volume_id) const = 0;
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
   // Returns why checkpoints fail, or an empty string if they succeed or have failed only briefly.
   [[nodiscard]] virtual std::string get_checkpoint_obstacle() const = 0;
@@ -287,6 +312,21 @@ struct EncoderThreads {
   std::function<DiskArray&(size_t index)> get_disks;
 };
 
+// The cipher of a pool's host data. The store needs it only to compress and to expand blocks.
+class DataCipher {
+ public:
+  using Tweak = std::array<uint64_t, 2>;  // For a block: its index, and its volume's lineage ID.
+
+  virtual ~DataCipher() = default;
+
+  // input has at least 16 bytes. output has the same size, and may be the same memory.
+  virtual void encrypt_unit(const Tweak& tweak, ByteSpan input, MutableByteSpan output) = 0;
+  virtual void decrypt_unit(const Tweak& tweak, ByteSpan input, MutableByteSpan output) = 0;
+};
+
+// Runs on any thread, and returns an object for that thread.
+using CipherFactory = std::function<std::unique_ptr<DataCipher>()>;
+
 struct StoreEnvironment {
   Runtime& runtime;
   DiskArray& disks;
@@ -307,6 +347,8 @@ struct StoreEnvironment {
   std::function<bool()> should_cancel_waiting_reads = [] { return false; };
   // Null if no host uses the pool. An adaptive rebuild or scrub then has no limit.
   const HostLatencies* host_latencies = nullptr;
+  // Empty if the pool is not encrypted. LogStore::verify_contents() does not need it.
+  CipherFactory make_cipher;
 };
 
 }  // namespace pairstore

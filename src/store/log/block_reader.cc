@@ -83,19 +83,25 @@ void BlockReader::read_whole_blocks(const ReadView& view, const StoreRead& read,
     if (get_needed_sectors(read, index) == 0) continue;
     if (pointer.address == 0) {
       std::memset(block, 0, kBlockSize);
-    } else if (is_stored_block(pointer) && !cache_.try_copy_block(pointer, block)) {
+    } else if (is_stored_block(pointer) && !is_fragment(pointer) && !cache_.try_copy_block(pointer, block)) {
       blocks.push_back({pointer, block});
     }
   }
+  const size_t whole_block_count = blocks.size();
+  std::optional<FragmentReads> fragments = prepare_fragments(read, pointers, blocks);
   const BlockRange next_range = read_ahead_ != nullptr && !read.is_for_checkpoint
                                     ? read_ahead_->record_read(read.range)
                                     : BlockRange();
-  if (blocks.empty()) {
+  if (blocks.empty() && !fragments) {
     on_complete({});
     return;
   }
   DiskRead& disk_read = disk_reads_.acquire_slot();
-  disk_read = {&view, read.range, std::move(blocks), std::move(on_complete)};
+  disk_read = {&view, read.range, std::move(blocks), whole_block_count, std::move(fragments), std::move(on_complete)};
+  if (disk_read.blocks.empty()) {
+    finish_disk_read(disk_read, {});
+    return;
+  }
   const auto on_read = [this, &disk_read](Status status) {
     finish_disk_read(disk_read, std::move(status));
   };
@@ -104,30 +110,70 @@ void BlockReader::read_whole_blocks(const ReadView& view, const StoreRead& read,
     return;
   }
   // The read can complete inside the call, and so release the view.
-  const std::vector<BlockPointer> next_pointers = find_stored_blocks(view, next_range);
-  read_ahead_->read_blocks(disk_read.blocks, on_read);
+  const std::vector<BlockPointer> next_pointers = find_stored_cells(view, next_range);
+  read_ahead_->read_blocks(disk_read.blocks, on_read,
+                           /*are_read_again=*/disk_read.fragments.has_value());
   read_ahead_->prefetch_blocks(next_pointers);
 }
 
-std::vector<BlockPointer> BlockReader::find_stored_blocks(const ReadView& view, BlockRange range) {
+std::optional<BlockReader::FragmentReads> BlockReader::prepare_fragments(
+    const StoreRead& read, std::span<const BlockPointer> pointers, BlockReads& blocks) {
+  absl::InlinedVector<BlockPointer, kMaxCachedReadBlocks> fragments;
+  decltype(FragmentReads::destinations) destinations;
+  for (size_t index = 0; index < pointers.size(); ++index) {
+    if (!is_fragment(pointers[index]) || get_needed_sectors(read, index) == 0) continue;
+    fragments.push_back(pointers[index]);
+    destinations.emplace_back(index, &read.destination[index * kBlockSize]);
+  }
+  if (fragments.empty()) return std::nullopt;
+  record_probe("store.fragment_read");
+  FragmentBuffer buffer(pages_.get_blocks(), fragments);
+  for (size_t index = 0; index < buffer.get_cell_count(); ++index) {
+    const BlockRead cell = buffer.get_cell_read(index);
+    if (!cache_.try_copy_block(cell.pointer, cell.destination)) blocks.push_back(cell);
+  }
+  return FragmentReads{std::move(buffer), std::move(destinations)};
+}
+
+Status BlockReader::expand_fragments(const DiskRead& read) {
+  for (size_t index = 0; read.fragments && index < read.fragments->destinations.size(); ++index) {
+    const auto [range_index, destination] = read.fragments->destinations[index];
+    const ByteSpan fragment = read.fragments->buffer.copy_fragment(index, destination);
+    const uint64_t block_index = get_location_block_index(get_fragment_key(fragment));
+    if (block_index != read.range.first_block + range_index) {
+      return make_error(ErrorCode::kCorruption, "block {} of volume ID {} has the data of block {}",
+                        read.range.first_block + range_index, read.range.volume_id, block_index);
+    }
+    if (Status status = codec_.expand_fragment(fragment, destination); !status) return status;
+  }
+  return {};
+}
+
+std::vector<BlockPointer> BlockReader::find_stored_cells(const ReadView& view, BlockRange range) {
   if (range.block_count == 0) return {};
   std::vector<BlockPointer> pointers(range.block_count);
   // A failure leaves the pointers that were found before it.
   try_find_block_pointers(pages_, view.map, range, find_view_cache(view), scanned_entries_,
                           pointers);
   std::erase_if(pointers, std::not_fn(is_stored_block));
-  return pointers;
+  if (std::ranges::none_of(pointers, is_fragment)) return pointers;
+  const CellPointers cells = list_cells(pages_.get_blocks(), pointers);
+  return {cells.begin(), cells.end()};
 }
 
 void BlockReader::finish_disk_read(DiskRead& read, Status status) {
+  if (status) status = expand_fragments(read);
   if (!status) {
     report_failure(*read.view, read.range, status);
   } else if (read.range.block_count <= kMaxCachedReadBlocks &&
              clock_.get_time() - clock_.get_wake_time() <= kMaxCachingIterationDuration) {
-    for (const BlockRead& block : read.blocks) {
-      cache_.record_miss(block.pointer.address, block.destination);
+    for (size_t index = 0; index < read.blocks.size(); ++index) {
+      // A scan reads a cell several times, for different blocks.
+      cache_.record_miss(read.blocks[index].pointer.address, read.blocks[index].destination,
+                         index < read.whole_block_count ? 0 : read.range.first_block);
     }
   }
+  read.fragments.reset();
   disk_reads_.release_slot(read);
   std::exchange(read.on_complete, nullptr)(std::move(status));
 }
@@ -149,9 +195,8 @@ Task<Status> BlockReader::read_partial_block(const BlockMapState& map, VolumeId 
     if (!is_stored_block(part.pointer)) {
       co_return make_lost_block_error(volume_id, block_index, part.pointer);
     }
-    std::vector<BlockPointer> pointers{part.pointer};
     const Result<Bytes> contents =
-        co_await read_block_list(pages_.get_blocks(), std::move(pointers));
+        co_await read_data_block(pages_.get_blocks(), codec_, part.pointer);
     if (!contents) co_return forward_error(contents);
     copy_sectors(part.sectors, contents->data(), destination);
   }

@@ -33,12 +33,14 @@ class DataCache {
     return false;
   }
 
-  // Call with each block that has been read from the disks.
-  void record_miss(BlockAddress address, const std::byte* data) {
-    const uint32_t fingerprint = mix_bits(~address) | 1U;
+  // Call with each block that has been read from the disks. Misses with different values of
+  // variant are counted separately.
+  void record_miss(BlockAddress address, const std::byte* data, uint64_t variant = 0) {
+    const uint64_t key = address + mix_bits(variant);
+    const uint32_t fingerprint = mix_bits(~key) | 1U;
     // The blocks of a database page usually share a cache line.
     const uint64_t index =
-        address + (mix_bits(address / kMissesPerCacheLine) * kMissesPerCacheLine);
+        key + (mix_bits(key / kMissesPerCacheLine) * kMissesPerCacheLine);
     std::atomic<uint32_t>& recent = recent_misses_[index & (recent_misses_.size() - 1)];
     if (recent.load(std::memory_order_relaxed) != fingerprint) {
       recent.store(fingerprint, std::memory_order_relaxed);

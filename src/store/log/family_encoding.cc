@@ -93,6 +93,9 @@ void decode_layers(const FamilyMessage& message, LayerTable& layers) {
 FamilyMessage encode_family_attributes(const VolumeFamily& family) {
   FamilyMessage message;
   if (const auto used_blocks = family.get_used_blocks()) message.set_used_blocks(*used_blocks);
+  if (const auto located_bytes = family.get_located_bytes()) {
+ message.set_located_bytes(*located_bytes);
+ }
   message.set_needs_recount(family.needs_recount());
   if (const std::optional<Sweep>& sweep = family.get_sweep()) {
     message.mutable_sweep()->set_next_chunk(sweep->next_chunk);
@@ -108,7 +111,9 @@ VolumeFamily make_family(const FamilyMessage& attributes, LayerTable layers) {
   }
   std::optional<uint64_t> used_blocks;
   if (attributes.has_used_blocks()) used_blocks = attributes.used_blocks();
-  return {std::move(layers), sweep, used_blocks, attributes.needs_recount()};
+  VolumeFamily family(std::move(layers), sweep, used_blocks, attributes.needs_recount());
+  if (attributes.has_located_bytes()) family.set_located_bytes(attributes.located_bytes());
+  return family;
 }
 
 FamilyHandle::Records encode_family_records(FamilyId family_id, const VolumeFamily& family) {

@@ -13,7 +13,23 @@ constexpr uint64_t kMaxMappedBlockCount = 4'000'000;
 constexpr size_t kEntriesPerLocationScan = 1024;
 constexpr Duration kLocationScanCost(30);  // For each entry.
 
-BlockAddress get_block_address(const TaggedBlock& block) { return block.pointer.address; }
+BlockAddress get_block_address(const TaggedBlock& block) { return get_cell_address(block.pointer); }
+
+// Gives the fragments among blocks the keys that they have in mapped_blocks, which is by address.
+void add_fragment_keys(std::span<TaggedBlock> blocks, std::span<const TaggedBlock> mapped_blocks) {
+  for (TaggedBlock& block : blocks) {
+    for (const TaggedBlock& mapped :
+         std::ranges::equal_range(mapped_blocks, get_block_address(block), {}, get_block_address)) {
+      if (is_fragment(block.pointer) && mapped.pointer == block.pointer) block.tag = mapped.tag;
+    }
+  }
+}
+
+// Each block or fragment has a location entry.
+uint64_t count_live_entries(const SegmentUsage& usage) {
+  const FragmentUsage fragments = usage.fragments.value_or(FragmentUsage());
+  return uint64_t{usage.live_blocks} - fragments.get_cell_count() + fragments.fragment_count;
+}
 
 // Returns the share of a new segment's capacity that the first `offset` blocks of a victim are.
 uint64_t scale_to_new_segment(const SegmentLog& log, const SegmentUsage& usage, uint64_t offset) {
@@ -35,10 +51,11 @@ uint64_t estimate_free_blocks(const SegmentLog& log) {
 
 Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
                           SegmentExceptions& exceptions) {
-  std::vector<std::pair<uint32_t, SegmentId>> candidates;
+  std::vector<std::pair<uint64_t, SegmentId>> candidates;
   for (const SegmentId segment_id : exceptions.discarded_ids) {
     if (exceptions.mapped_blocks.contains(segment_id)) continue;
-    candidates.emplace_back(pages.get_log().get_segments().at(segment_id).live_blocks, segment_id);
+    candidates.emplace_back(count_live_entries(pages.get_log().get_segments().at(segment_id)),
+ segment_id);
   }
   std::ranges::sort(candidates);
   uint64_t block_count = 0;
@@ -61,7 +78,7 @@ Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
                      : scanned.entries.back().key.get_group_end();
     for (const TreeEntry& entry : scanned.entries) {
       const Location location = decode_location(entry);
-      const auto segment = found.find(get_segment_id(location.pointer.address));
+      const auto segment = found.find(get_segment_id(get_cell_address(location.pointer)));
       if (segment == found.end()) continue;
       segment->second.push_back(
           {location.pointer, make_data_tag(entry.key, location.lost_sectors)});
@@ -162,6 +179,7 @@ bool GarbageCollector::should_continue(Purpose purpose) const {
 uint64_t GarbageCollector::get_pending_blocks(uint64_t Move::* move_size) const {
   uint64_t block_count = log_.scale_blocks(
       LogStream::kMetadata, writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks);
+  block_count += writer_.get_pending_cell_count();
   for (const Move& move : moves_) block_count += move.*move_size;
   return block_count;
 }
@@ -177,6 +195,10 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
   const SegmentUsage usage = log_.get_segments().at(segment_id);
   // Every multiple of step starts a stripe, so the moves need not wait for each other's headers.
   const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
+  // The space for a move's map pages is known only once it has ended, and fragments need many.
+  const uint64_t max_move_count = std::clamp<uint64_t>(
+      kMaxConcurrentMoves * usage.end_offset / std::max<uint64_t>(count_live_entries(usage), 1), 1,
+      kMaxConcurrentMoves);
   uint32_t offset = usage.collected_offset;
   while (offset < usage.end_offset && should_continue(purpose) &&
          !failed_ids_.contains(segment_id)) {
@@ -184,7 +206,7 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
     const uint64_t block_count = end_offset - offset;
     const uint64_t max_live_blocks =
         log_.scale_blocks(usage.stream, std::min<uint64_t>(block_count, usage.live_blocks));
-    if (moves_.size() == kMaxConcurrentMoves || !has_space_for(max_live_blocks)) {
+    if (moves_.size() >= max_move_count || !has_space_for(max_live_blocks)) {
       is_out_of_space_ = moves_.empty();
       if (!moves_.empty()) co_await finish_oldest_move();
       continue;
@@ -222,9 +244,11 @@ Task<Result<BlockMapWriter::Relocation>> GarbageCollector::move_stripes(SegmentI
       blocks.insert(blocks.end(), find_block(offset), find_block(end_offset));
       break;
     }
-    blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
+    std::ranges::copy(list_stored_blocks(summary->blocks), std::back_inserter(blocks));
     offset = summary->next_offset;
   }
+  const auto mapped = exceptions_.mapped_blocks.find(segment_id);
+  if (mapped != exceptions_.mapped_blocks.end()) add_fragment_keys(blocks, mapped->second);
   co_return co_await writer_.relocate_blocks(std::move(blocks), may_destroy);
 }
 

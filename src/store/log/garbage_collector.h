@@ -21,8 +21,12 @@ struct SegmentExceptions {
   // For some of discarded_ids, the blocks that the map refers to, by address. They stand in for
   // unreadable stripe headers.
   absl::btree_map<SegmentId, std::vector<TaggedBlock>> mapped_blocks;
+  // The cells whose fragments garbage collection could not read, and has reported.
+  absl::btree_set<BlockAddress> unreadable_cells;
 
   void remove_segment(SegmentId segment_id) {
+    unreadable_cells.erase(unreadable_cells.lower_bound(make_block_address(segment_id, 0)),
+                           unreadable_cells.lower_bound(make_block_address(segment_id + 1, 0)));
     blocked_ids.erase(segment_id);
     damaged_ids.erase(segment_id);
     discarded_ids.erase(segment_id);

@@ -55,6 +55,7 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
       layouts_(*array_),
       threads_(environment_.encoder_threads, layouts_, caches_->pages),
       pages_(log_, slicer_, caches_->pages, threads_.is_empty() ? nullptr : &threads_),
+      codec_(environment_.make_cipher),
       prefetcher_(threads_),
       release_condition_(environment_.runtime),
       confirmed_(std::make_shared<PinnedCheckpoint>()),
@@ -70,7 +71,7 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
                     },
                 .on_recovery = [this] { retry_unreadable_data(); }}),
       reader_(environment_.runtime, pages_, caches_->data,
-              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_)) {}
+              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_), environment_.make_cipher) {}
 
 StoreEnvironment& LogStore::connect_environment() {
   environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
@@ -330,7 +331,7 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
   const Checkpoint& latest = get_latest_checkpoint();
   const uint64_t limit_blocks =
       get_allocation_limit(environment_.pool.get_pool().capacity_bytes) / kBlockSize;
-  const uint64_t admissible_blocks = limit_blocks - std::min(limit_blocks, latest.map.used_blocks);
+  const uint64_t admissible_blocks = limit_blocks - std::min(limit_blocks, latest.map.get_used_bytes() / kBlockSize);
   size_t write_count = batch.writes.size();
   for (const CheckpointBatch& later : batch.later_batches) write_count += later.writes.size();
   const uint64_t blob_blocks =
@@ -467,7 +468,9 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
 Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& batch,
                                                        const SpacePlan& plan) {
   const uint64_t capacity_blocks =
-      std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) / kBlockSize;
+      (std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) +
+       get_latest_map().saved_bytes) / kBlockSize;
+  const LineageIds no_volumes;
   BlockMapWriter writer(
       pages_, get_latest_map(),
       {.shape = tree_shape_,
@@ -478,7 +481,13 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
        .may_discard_bases = discarded_obstacle_ == LossObstacle::kPartialBlocks,
        .has_lost_sector_masks = supports_feature(batch.feature_level, Feature::kLostSectorMasks),
        .has_several_batches = !batch.later_batches.empty(),
-       .find_checksum = batch.find_checksum});
+       .find_checksum = batch.find_checksum,
+       .compressed_volumes = supports_feature(batch.feature_level, Feature::kCompression)
+                                 ? batch.compressed_volumes
+                                 : no_volumes,
+       .codec = codec_,
+       .make_cipher = environment_.make_cipher,
+       .on_unreadable_cell = std::bind_front(&LogStore::handle_unreadable_cell, this)});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, prefetcher_,
                              environment_.logger);
   Status status = co_await writer.detach_unreadable_pages();
@@ -658,6 +667,13 @@ void LogStore::handle_lost_rows(BlockAddress begin, BlockAddress end) {
   environment_.request_checkpoint();
 }
 
+void LogStore::handle_unreadable_cell(BlockAddress address) {
+  // Each report costs a scan of the map, and garbage collection meets the cell at every retry.
+  if (segment_exceptions_.unreadable_cells.insert(address).second) {
+    monitor_.add_suspect_addresses(address, address + 1);
+  }
+}
+
 void LogStore::retry_unreadable_data() {
   segment_exceptions_.blocked_ids.clear();
   should_merge_data_ = true;
@@ -682,7 +698,7 @@ Task<std::vector<std::string>> LogStore::verify_contents() {
   return verify_checkpoint(pages_, *confirmed_);
 }
 
-uint64_t LogStore::get_used_bytes() const { return confirmed_->map.used_blocks * kBlockSize; }
+uint64_t LogStore::get_used_bytes() const { return confirmed_->map.get_used_bytes(); }
 
 StoreUsage LogStore::get_usage() const {
   return {.used_bytes = get_used_bytes(),

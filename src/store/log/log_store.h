@@ -54,6 +54,10 @@ class LogStore final : public Store {
   DiskManager& get_disk_manager() override { return *array_; }
 
   [[nodiscard]] uint64_t get_used_bytes() const override;
+  [[nodiscard]] uint64_t get_saved_bytes() const override { return confirmed_->map.saved_bytes; }
+  [[nodiscard]] CompressedSize get_family_size(VolumeId volume_id) const override {
+    return confirmed_->map.get_family_size(volume_id);
+  }
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
@@ -132,6 +136,7 @@ class LogStore final : public Store {
   Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous, PendingRelease release);
   void request_background_work();
   void handle_lost_rows(BlockAddress begin, BlockAddress end);
+  void handle_unreadable_cell(BlockAddress address);
   // Makes the next checkpoint try again what earlier ones could not read.
   void retry_unreadable_data();
 
@@ -144,6 +149,7 @@ class LogStore final : public Store {
   stripes::LayoutPublisher layouts_;
   MapThreads threads_;
   PageStore pages_;
+  FragmentCodec codec_;
   VictimPrefetcher prefetcher_;
   Condition release_condition_;  // Notified when a Checkpoint is destroyed or release_task_ ends.
   // Each read holds a reference, which keeps the checkpoint's segments from being reused.

@@ -38,6 +38,14 @@ std::vector<VolumeId> list_family_volumes(const BlockMapState& map, FamilyId fam
   return volume_ids;
 }
 
+// True if the location entry records a loss, or has a cell among addresses.
+bool may_be_lost(const TreeEntry& entry, const IntervalSet& addresses, const BlockSource& source) {
+  const BlockPointer pointer = entry.get_pointer();
+  if (pointer == kDestroyedBlock || has_lost_sectors(entry)) return true;
+  return std::ranges::any_of(list_cells(source, {&pointer, 1}),
+                             [&](BlockPointer cell) { return addresses.contains(cell.address); });
+}
+
 uint64_t count_reported_bytes(const LossReport& report) {
   uint64_t total_bytes = 0;
   for (const LostRange& range : report.ranges) total_bytes += range.length;
@@ -47,7 +55,7 @@ uint64_t count_reported_bytes(const LossReport& report) {
 }  // namespace
 
 LossMonitor::LossMonitor(Dependencies dependencies)
-    : dependencies_(std::move(dependencies)), condition_(dependencies_.environment.runtime) {}
+    : dependencies_(std::move(dependencies)), codec_(dependencies_.environment.make_cipher), condition_(dependencies_.environment.runtime) {}
 
 void LossMonitor::start_tasks(DamageSuspects suspects) {
   suspects_ = std::move(suspects);
@@ -281,9 +289,8 @@ Task<bool> LossMonitor::survey_block(const BlockMapState& map, BlockRange block,
     if (!read_results.contains(address)) {
       bool is_readable = address == 0;
       if (is_stored_block(part.pointer)) {
-        std::vector<BlockPointer> pointers{part.pointer};
-        const Result<Bytes> contents = co_await read_block_list(
-            dependencies_.pages.get_log().get_array(), std::move(pointers));
+        const Result<Bytes> contents =
+            co_await read_data_block(dependencies_.pages.get_blocks(), codec_, part.pointer);
         is_readable = contents.has_value();
         has_unavailable_block_ |= !contents && contents.error().code == ErrorCode::kUnavailable;
       }
@@ -407,8 +414,7 @@ Task<> LossMonitor::scan_tree(bool is_ownership_tree, const IntervalSet& address
       }
     }
     for (const TreeEntry& entry : is_ownership_tree ? EntrySpan() : EntrySpan(scanned.entries)) {
-      const bool is_destroyed = entry.get_pointer() == kDestroyedBlock || has_lost_sectors(entry);
-      if (!is_destroyed && !addresses.contains(entry.value)) continue;
+      if (!may_be_lost(entry, addresses, dependencies_.pages.get_blocks())) continue;
       add_suspect_mask(get_key_chunk(entry.key).get_key(), get_block_bit(entry.key.index));
     }
     co_await pacer.charge_bytes(scanned.entries.size() * sizeof(TreeEntry));

@@ -6,6 +6,7 @@
 
 #include "runtime/condition.h"
 #include "store/map/block_lookup.h"
+#include "store/map/fragment_reads.h"
 
 namespace pairstore {
 
@@ -86,6 +87,7 @@ class LossMonitor {
                    std::vector<PageGap>& gaps);
 
   Dependencies dependencies_;
+  FragmentCodec codec_;
   DamageSuspects suspects_;
   MaskMap transaction_suspects_;
   MaskMap new_suspects_;  // Added during the current survey, which must not remove them.

@@ -49,6 +49,31 @@ Status restore_segments(SegmentArray& array, std::string_view records, SegmentTa
   return {};
 }
 
+void encode_fragment_usages(const SegmentTable& segments, proto::StoreManifest& manifest) {
+  SegmentId previous_id = 0;
+  for (const auto& [segment_id, usage] : segments) {
+    if (!usage.fragments) continue;
+    manifest.add_fragment_usages(segment_id - std::exchange(previous_id, segment_id));
+    manifest.add_fragment_usages(usage.fragments->fragment_count);
+    manifest.add_fragment_usages(usage.fragments->granule_count);
+  }
+}
+
+Status restore_fragment_usages(const proto::StoreManifest& manifest, SegmentTable& segments) {
+  const auto& values = manifest.fragment_usages();
+  SegmentId segment_id = 0;
+  for (int index = 0; index < values.size(); index += 3) {
+    const auto segment = segments.find(segment_id += values[index]);
+    if (segment == segments.end() || index + 3 > values.size()) {
+      return make_error(ErrorCode::kCorruption, "the fragment counts of segment {} are malformed",
+                        segment_id);
+    }
+    segment->second.fragments = {static_cast<uint32_t>(values[index + 1]),
+                                 static_cast<uint32_t>(values[index + 2])};
+  }
+  return {};
+}
+
 void encode_blob(const Blob& blob, proto::StoreBlob& message) {
   message.set_size_bytes(blob.size_bytes);
   for (const BlockPointer& pointer : blob.pointers) {
@@ -127,7 +152,8 @@ Task<Result<Checkpoint>> read_manifest(SegmentArray& array, TimeSlicer& slicer,
     co_return make_error(ErrorCode::kCorruption, "the store manifest of {} bytes is malformed",
                          contents->size());
   }
-  const Status status = restore_segments(array, manifest.segment_records(), segments);
+  Status status = restore_segments(array, manifest.segment_records(), segments);
+  if (status) status = restore_fragment_usages(manifest, segments);
   if (!status) co_return forward_error(status);
   Result<RunList> metadata_runs = decode_runs(manifest.metadata_runs());
   Result<RunList> family_runs = metadata_runs ? decode_runs(manifest.family_runs()) : metadata_runs;
@@ -156,6 +182,7 @@ std::string encode_manifest(const Checkpoint& checkpoint, const SegmentLog& log)
   for (const auto& [segment_id, usage] : log.get_segments()) {
     append_segment_record(log.get_array(), segment_id, usage, *manifest.mutable_segment_records());
   }
+  encode_fragment_usages(log.get_segments(), manifest);
   for (const auto& run : checkpoint.metadata_runs)
     encode_blob(run->blob, *manifest.add_metadata_runs());
   for (const auto& run : checkpoint.family_runs)

@@ -75,6 +75,7 @@ void encode_block_map(const BlockMapState& map, proto::StoreManifest& manifest) 
   encode_tree(map.location_tree, *manifest.mutable_location_tree());
   encode_tree(map.dead_block_tree, *manifest.mutable_dead_block_tree());
   manifest.set_used_blocks(map.used_blocks);
+  manifest.set_saved_bytes(map.saved_bytes);
   manifest.set_next_family_id(map.next_family_id);
   for (const auto& [family_id, purge] : map.purges) {
     proto::StoreManifest::Purge& encoded = *manifest.add_purges();
@@ -105,6 +106,7 @@ BlockMapState decode_block_map(const proto::StoreManifest& manifest) {
   for (const TreeKey key : split_records<TreeKey>(manifest.retained_keys())) {
     map.partial_blocks.retained_keys.insert(key);
   }
+  map.saved_bytes = manifest.saved_bytes();
   map.slot_limit = manifest.slot_limit();
   map.detached_slot_limit = manifest.detached_slot_limit();
   return map;

@@ -67,7 +67,7 @@ void ReadAhead::prefetch_blocks(std::span<const BlockPointer> pointers) {
   });
 }
 
-void ReadAhead::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) {
+void ReadAhead::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete, bool are_read_again) {
   if (blocks_.empty()) {
     source_.read_blocks(reads, std::move(on_complete));
     return;
@@ -78,13 +78,13 @@ void ReadAhead::read_blocks(std::span<const BlockRead> reads, Callback<Status> o
     if (block == blocks_.end() || !block->second.prefetch->is_outstanding) continue;
     remaining_reads.assign(reads.begin(), reads.end());
     block->second.prefetch->waiters.emplace_back(
-        [this, remaining_reads, on_complete = std::move(on_complete)]() mutable {
-          read_blocks(remaining_reads, std::move(on_complete));
+        [this, remaining_reads, are_read_again, on_complete = std::move(on_complete)]() mutable {
+          read_blocks(remaining_reads, std::move(on_complete), are_read_again);
         });
     return;
   }
   for (const BlockRead& read : reads) {
-    if (!try_consume_block(read)) remaining_reads.push_back(read);
+    if (!try_consume_block(read, are_read_again)) remaining_reads.push_back(read);
   }
   if (remaining_reads.empty()) {
     on_complete({});
@@ -97,12 +97,15 @@ ReadAhead::StreamSet& ReadAhead::get_stream_set(VolumeId volume_id, uint64_t nex
   return stream_sets_[mix_bits((uint64_t{volume_id} << 40U) + next_block) % kStreamSetCount];
 }
 
-bool ReadAhead::try_consume_block(const BlockRead& read) {
-  const auto block = blocks_.extract(read.pointer.address);
-  if (!block) return false;
-  const auto [prefetch, data] = block.mapped();
+bool ReadAhead::try_consume_block(const BlockRead& read, bool is_read_again) {
+  const auto block = blocks_.find(read.pointer.address);
+  if (block == blocks_.end()) return false;
+  const auto [prefetch, data] = block->second;
   std::memcpy(read.destination, data, kBlockSize);
-  if (--prefetch->unused_block_count == 0) remove_prefetch(prefetch);
+  if (!is_read_again) {
+    blocks_.erase(block);
+    if (--prefetch->unused_block_count == 0) remove_prefetch(prefetch);
+  }
   return is_checksum_correct({read.destination, kBlockSize}, read.pointer.checksum);
 }
 

@@ -19,8 +19,10 @@ class ReadAhead {
   BlockRange record_read(BlockRange range);
   // Does nothing if too many prefetches are outstanding.
   void prefetch_blocks(std::span<const BlockPointer> pointers);
-  // Does what BlockSource::read_blocks() does, but on_complete can run inside the call.
-  void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
+  // Does what BlockSource::read_blocks() does, but on_complete can run inside the call. Blocks
+  // that are_read_again, such as the cells of fragments, stay until later prefetches evict them.
+  void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete,
+                   bool are_read_again = false);
 
  private:
   struct Stream {
@@ -50,7 +52,7 @@ class ReadAhead {
 
   StreamSet& get_stream_set(VolumeId volume_id, uint64_t next_block);
   // Returns false if the block has not been prefetched, or its copy is damaged.
-  bool try_consume_block(const BlockRead& read);
+  bool try_consume_block(const BlockRead& read, bool is_read_again);
   void remove_prefetch(PrefetchList::iterator prefetch);
 
   BlockSource& source_;

@@ -5,6 +5,8 @@
 #include <map>
 #include <ranges>
 
+#include "store/map/fragment_reads.h"
+
 namespace pairstore {
 namespace {
 
@@ -53,6 +55,7 @@ class StoreVerifier {
  private:
   struct FamilyCounts {
     uint64_t used_blocks = 0;
+    uint64_t located_bytes = 0;
     std::map<LayerId, uint64_t> entry_counts;
     std::map<size_t, int64_t> mapped_block_steps;  // See ChunkOwnership::CountStep.
   };
@@ -176,16 +179,31 @@ class StoreVerifier {
     co_return Status();
   }
 
-  Task<> verify_data(EntrySpan entries) {
-    std::vector<BlockPointer> pointers;
+  // Without the pool's key, only the cells and the header of a fragment can be verified.
+  Task<bool> try_read_data(EntrySpan entries) {
+    std::vector<BlockPointer> blocks;
+    std::vector<BlockPointer> fragments;
     for (const TreeEntry& entry : entries) {
-      if (has_lost_sectors(entry) || !segments_.contains(get_segment_id(entry.value))) continue;
-      pointers.push_back(entry.get_pointer());
+      const BlockPointer pointer = entry.get_pointer();
+      if (has_lost_sectors(entry) || !segments_.contains(get_segment_id(get_cell_address(pointer))))
+        co_return false;
+      (is_fragment(pointer) ? fragments : blocks).push_back(pointer);
     }
-    if (pointers.size() == entries.size()) {
-      const Result<Bytes> contents = co_await read_block_list(array_, std::move(pointers));
-      if (contents) co_return;
+    Result<Bytes> contents = co_await read_block_list(array_, std::move(blocks));
+    if (contents) contents = co_await read_fragments(array_, std::move(fragments));
+    if (!contents) co_return false;
+    ByteSpan rest = *contents;
+    for (const TreeEntry& entry : entries) {
+      if (!is_fragment(entry.get_pointer())) continue;
+      if (get_fragment_key(rest) != entry.key) co_return false;
+      rest = rest.subspan(get_stored_size(entry.get_pointer()));
     }
+    co_return true;
+  }
+
+  Task<> verify_data(EntrySpan entries) {
+    const bool is_readable = co_await try_read_data(entries);
+    if (is_readable) co_return;
     if (entries.size() > 1) {
       co_await verify_data(entries.first(entries.size() / 2));
       co_await verify_data(entries.subspan(entries.size() / 2));
@@ -206,8 +224,37 @@ class StoreVerifier {
                            get_location_block_index(key) * kBlockSize, volume_id));
   }
 
-  void add_reference(const TreeEntry& entry) {
-    references_[get_segment_id(decode_location(entry).pointer.address)].add_entry(entry);
+  void add_reference(TreeEntry entry) {
+    const BlockPointer pointer = decode_location(entry).pointer;
+    const SegmentId segment_id = get_segment_id(get_cell_address(pointer));
+    if (is_fragment(pointer)) {
+      entry.key = {};  // The stripe's header lacks it.
+      ++fragment_usages_[segment_id].fragment_count;
+      fragment_usages_[segment_id].granule_count += decode_fragment(pointer).granule_count;
+    }
+    references_[segment_id].add_entry(entry);
+  }
+
+  void verify_live_counts(SegmentId segment_id, const SegmentUsage& usage) {
+    const FragmentUsage counted = fragment_usages_[segment_id];
+    const FragmentUsage recorded = usage.fragments.value_or(FragmentUsage());
+    compare_counts(fmt::format("live blocks of segment {}", segment_id), usage.live_blocks,
+                   references_[segment_id].count - counted.fragment_count + counted.get_cell_count());
+    compare_counts(fmt::format("live fragments of segment {}", segment_id), recorded.fragment_count,
+                   counted.fragment_count);
+    compare_counts(fmt::format("live granules of segment {}", segment_id), recorded.granule_count,
+                   counted.granule_count);
+  }
+
+  void verify_compressed_sizes() {
+    uint64_t saved_bytes = 0;
+    for (const auto& [family_id, family] : map_.families) {
+      const uint64_t located_bytes = family_counts_[family_id].located_bytes;
+      compare_counts(fmt::format("stored bytes of family {}", family_id),
+                     family->get_located_bytes().value_or(located_bytes), located_bytes);
+      saved_bytes += family->get_size().get_saved_bytes();
+    }
+    compare_counts("bytes that compression saves", map_.saved_bytes, saved_bytes);
   }
 
   // Includes the location entries that newer ones hide, whose blocks are not freed yet.
@@ -216,7 +263,10 @@ class StoreVerifier {
       add_reference({.value = address});
       if (&tree != &locations_) return;
       for (const TreeEntry& entry : page.get_entries()) {
-        if (!entry.is_tombstone() && entry.get_pointer() != kDestroyedBlock) add_reference(entry);
+        if (entry.is_tombstone()) continue;
+        family_counts_[get_key_chunk(entry.key).family_id].located_bytes +=
+            get_stored_size(entry.get_pointer());
+        if (entry.get_pointer() != kDestroyedBlock) add_reference(entry);
       }
     };
     co_return co_await tree.visit_pages(visitor);
@@ -233,10 +283,10 @@ class StoreVerifier {
     Status status = co_await count_references(owners_);
     if (status) status = co_await count_references(locations_);
     if (status) status = co_await count_references(dead_blocks_);
+    if (status) verify_compressed_sizes();
     for (const auto& [segment_id, usage] : segments_) {
       if (!status) break;
-      compare_counts(fmt::format("live blocks of segment {}", segment_id), usage.live_blocks,
-                     references_[segment_id].count);
+      verify_live_counts(segment_id, usage);
       if (usage.holds_data()) status = co_await verify_dead_marks(segment_id, usage.end_offset);
     }
     co_return status;
@@ -244,16 +294,15 @@ class StoreVerifier {
 
   // Garbage collection relies on this: the unmarked blocks are exactly the referenced ones.
   Task<Status> verify_dead_marks(SegmentId segment_id, uint32_t end_offset) {
-    const KeyRange keys{get_dead_block_key(make_block_address(segment_id, 0)),
-                        get_dead_block_key(make_block_address(segment_id + 1, 0))};
+    const KeyRange keys = get_dead_block_keys(segment_id);
     const Result<EntryVector> dead_masks = co_await dead_blocks_.scan(keys);
     if (!dead_masks) co_return forward_error(dead_masks);
     SetDigest unmarked;
     for (uint32_t offset = 0; offset < end_offset;) {
       const Result<StripeSummary> summary = co_await array_.read_stripe_summary(segment_id, offset);
       if (!summary) co_return forward_error(summary);
-      for (const TaggedBlock& block : summary->blocks) {
-        if (is_marked_dead(*dead_masks, block.pointer.address)) continue;
+      for (const TaggedBlock& block : list_stored_blocks(summary->blocks)) {
+        if (is_marked_dead(*dead_masks, block.pointer)) continue;
         unmarked.add_entry(make_location_entry(block));
       }
       offset = summary->next_offset;
@@ -275,6 +324,7 @@ class StoreVerifier {
   SetDigest owned_keys_;
   std::map<FamilyId, FamilyCounts> family_counts_;
   std::map<SegmentId, SetDigest> references_;
+  std::map<SegmentId, FragmentUsage> fragment_usages_;
   std::vector<std::string> defects_;
 };
 

@@ -14,16 +14,22 @@ Task<Result<LoadedBlocks>> load_live_blocks(MapThreads::Context context, const B
     const Result<StripeSummary> summary =
         co_await context.array.read_stripe_summary(range.segment_id, offset);
     if (!summary) co_return forward_error(summary);
-    blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
+    std::ranges::copy(list_stored_blocks(summary->blocks), std::back_inserter(blocks));
     offset = summary->next_offset;
   }
   const BufferedTree locations(context.pages, kLocationTree, map.location_tree);
   const BufferedTree dead_blocks(context.pages, kDeadBlockTree, map.dead_block_tree);
   const LivenessSources sources{map, locations, dead_blocks, context.pages.get_slicer()};
+  const Task<LoadedFragments> fragment_load =
+      load_unmarked_fragments(dead_blocks, context.array, extract_fragments(blocks));
   Status status;
   blocks = co_await select_live_data(sources, std::move(blocks), status);
   if (!status) co_return forward_error(status);
-  co_return co_await load_blocks(context.array, std::move(blocks));
+  Result<LoadedBlocks> loaded = co_await load_blocks(context.array, std::move(blocks));
+  LoadedFragments fragments = co_await fragment_load;
+  if (!fragments.read_status) co_return forward_error(fragments.read_status);
+  if (loaded) loaded->fragments = std::move(fragments);
+  co_return loaded;
 }
 
 }  // namespace
@@ -43,8 +49,10 @@ bool VictimPrefetcher::prefetch_range(StripeRange range, uint64_t expected_live_
       [this, address, load_id](Result<LoadedBlocks> loaded) {
         const auto entry = loads_.find(address);
         if (entry == loads_.end() || entry->second.load_id != load_id || !loaded) return;
-        block_count_ += loaded->blocks.size();
-        block_count_ -= std::exchange(entry->second.block_count, loaded->blocks.size());
+        const uint64_t block_count =
+            loaded->blocks.size() + (loaded->fragments.contents->size() / kBlockSize);
+        block_count_ += block_count;
+        block_count_ -= std::exchange(entry->second.block_count, block_count);
         entry->second.result = std::move(*loaded);
       });
   return true;

@@ -216,6 +216,11 @@ std::optional<std::vector<LayerId>> plan_layer_comparison(const BlockMapState& s
 
 }  // namespace
 
+CompressedSize BlockMapState::get_family_size(VolumeId volume_id) const {
+  const auto family_id = family_ids.find_family_id(volume_id);
+  return family_id ? families.at(*family_id)->get_size() : CompressedSize();
+}
+
 uint64_t BlockMapState::get_mapped_blocks(VolumeId volume_id) const {
   const auto family_id = family_ids.find_family_id(volume_id);
   if (!family_id) return 0;

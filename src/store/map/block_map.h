@@ -49,7 +49,10 @@ struct BlockMapState {
   PartialBlockTable partial_blocks;
   Slot slot_limit = 0;           // Above every slot that was ever allocated.
   Slot detached_slot_limit = 0;  // Above every slot in the detached ownership subtrees.
+  uint64_t saved_bytes = 0;      // The sum of the families' CompressedSize::get_saved_bytes().
 
+  [[nodiscard]] uint64_t get_used_bytes() const { return (used_blocks * kBlockSize) - saved_bytes; }
+  [[nodiscard]] CompressedSize get_family_size(VolumeId volume_id) const;
   [[nodiscard]] uint64_t get_mapped_blocks(VolumeId volume_id) const;
   [[nodiscard]] bool has_sweep() const;
 };

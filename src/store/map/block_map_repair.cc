@@ -104,16 +104,17 @@ Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock blo
   }
   // A block that this transaction has appended is not readable yet.
   const auto is_readable = [this](BlockPointer pointer) {
-    return is_stored_block(pointer) && log_.is_committed(pointer.address);
+    return is_stored_block(pointer) && log_.is_committed(get_cell_address(pointer));
   };
   if (!std::ranges::all_of(pointers, is_readable)) {
     co_return make_error(ErrorCode::kIoError, "block {} or its base has no readable location",
                          get_location_block_index(key));
   }
-  Result<Bytes> contents = co_await read_block_list(log_.get_array(), std::move(pointers));
-  if (!contents) co_return contents;
-  contents->resize(2 * kBlockSize);  // A base that is a hole has zeros.
-  copy_sectors(block.inherited_sectors, &(*contents)[kBlockSize], contents->data());
+  Result<Bytes> base = Bytes(kBlockSize);  // A base that is a hole has zeros.
+  if (pointers.size() > 1) base = co_await read_data_block(log_.get_array(), options_.codec, pointers[1]);
+  if (!base) co_return base;
+  Result<Bytes> contents = co_await read_data_block(log_.get_array(), options_.codec, pointers[0]);
+  if (contents) copy_sectors(block.inherited_sectors, base->data(), contents->data());
   co_return contents;
 }
 
@@ -184,9 +185,10 @@ Task<bool> BlockMapWriter::is_base_lost(TreeKey key, PartialBlock block) {
   if (state_.partial_blocks.find_block(base_key) != nullptr) co_return false;
   const Location base = co_await find_location(locations_, base_key);
   if (!is_stored_block(base.pointer)) co_return true;
-  if (!log_.is_committed(base.pointer.address)) co_return false;  // This transaction has moved it.
-  std::vector<BlockPointer> pointers{base.pointer};
-  const Result<Bytes> contents = co_await read_block_list(log_.get_array(), std::move(pointers));
+  // This transaction has moved it.
+  if (!log_.is_committed(get_cell_address(base.pointer))) co_return false;
+  const Result<Bytes> contents =
+      co_await read_data_block(log_.get_array(), options_.codec, base.pointer);
   co_return !contents;
 }
 

@@ -67,15 +67,54 @@ BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, Options op
       owners_(pages, kOwnershipTree, state_.ownership_tree),
       locations_(pages, kLocationTree, state_.location_tree),
       dead_blocks_(pages, kDeadBlockTree, state_.dead_block_tree),
+      compressor_(pages, options_.codec, options_.make_cipher),
+      written_fragments_(log_, slicer_, LogStream::kHostData,
+                         std::bind_front(&BlockMapWriter::put_location, this)),
+      relocated_fragments_(log_, slicer_, LogStream::kRelocatedData,
+                           std::bind_front(&BlockMapWriter::put_location, this)),
       reclaim_budget_(static_cast<int64_t>(options_.reclaim_budget)),
       has_threads_(pages.get_threads() != nullptr) {
   owners_.track_unreadable_pages(options_.unreadable_pages.ownership_pages);
   locations_.track_unreadable_pages(options_.unreadable_pages.location_pages);
   dead_blocks_.track_unreadable_pages(options_.unreadable_pages.dead_block_pages);
-  locations_.set_replacement_handler([this](const TreeEntry& replaced) {
-    const BlockAddress address = decode_location(replaced).pointer.address;
-    replaced_addresses_ ? replaced_addresses_->push_back(address) : free_data_blocks({&address, 1});
-  });
+  locations_.set_replacement_handler([this](const TreeEntry& entry) { free_location(entry); });
+}
+
+void BlockMapWriter::put_location(const TreeEntry& entry) {
+  located_byte_changes_[get_key_chunk(entry.key).family_id] +=
+      static_cast<int64_t>(get_stored_size(entry.get_pointer()));
+  locations_.put(entry);
+}
+
+void BlockMapWriter::free_location(const TreeEntry& replaced) {
+  const BlockPointer pointer = decode_location(replaced).pointer;
+  located_byte_changes_[get_key_chunk(replaced.key).family_id] -=
+      static_cast<int64_t>(get_stored_size(pointer));
+  if (is_fragment(pointer)) {
+    const Fragment fragment = decode_fragment(pointer);
+    if (log_.free_fragment(get_segment_id(fragment.cell_address), fragment.granule_count)) {
+      dead_blocks_.put(make_dead_mark(pointer));
+    }
+  } else if (replaced_addresses_) {
+    replaced_addresses_->push_back(pointer.address);
+  } else {
+    free_data_blocks({&pointer.address, 1});
+  }
+}
+
+void BlockMapWriter::update_family_sizes() {
+  for (const auto& [family_id, change] : located_byte_changes_) {
+    const auto family = state_.families.find(family_id);
+    if (change == 0 || family == state_.families.end()) continue;
+    if (const std::optional<uint64_t> located_bytes = family->second->get_located_bytes()) {
+      get_mutable_family(family_id).set_located_bytes(*located_bytes + change);
+    }
+  }
+  for (const auto& [family_id, family] : copied_families_) {
+    if (state_.families.contains(family_id)) {
+      state_.saved_bytes += family->get_size().get_saved_bytes();
+    }
+  }
 }
 
 void BlockMapWriter::free_data_blocks(std::span<const BlockAddress> addresses) {
@@ -110,6 +149,8 @@ VolumeFamily& BlockMapWriter::get_mutable_family(FamilyId family_id) {
   if (!family) {
     family = std::make_shared<VolumeFamily>(*state_.families.at(family_id));
     state_.families.at(family_id) = FamilyHandle(family);
+    // update_family_sizes() adds the new value.
+    state_.saved_bytes -= family->get_size().get_saved_bytes();
   }
   family->set_birth(owners_.get_state().detach_count);
   return *family;
@@ -121,6 +162,9 @@ FamilyId BlockMapWriter::get_or_create_family(VolumeId volume_id) {
   state_.family_ids.insert_volume(volume_id, family_id);
   state_.families.emplace(
       family_id, std::make_shared<VolumeFamily>(volume_id, owners_.get_state().detach_count));
+  if (options_.compressed_volumes.contains(volume_id)) {
+    get_mutable_family(family_id).set_located_bytes(0);
+  }
   return family_id;
 }
 
@@ -319,17 +363,59 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
         run;
   }
   const auto chunks = group_by_chunk(changes);
-  for (std::span rest(chunks); !rest.empty();) {
+  const Task<> selection = compressor_.select_volumes(
+      writes, std::bind_front(&BlockMapWriter::find_compressed_lineage, this));
+  co_await selection;
+  Status status;
+  for (std::span rest(chunks); status && !rest.empty();) {
     size_t chunk_count = 0;
     for (size_t write_count = 0; chunk_count < rest.size() && write_count < kWritesPerLookupGroup;
          ++chunk_count) {
       for (const ChunkChange& change : rest[chunk_count]) write_count += change.writes.size();
     }
-    const Status status = co_await write_chunks(rest.first(chunk_count));
-    if (!status) co_return status;
+    status = co_await write_chunks(rest.first(chunk_count));
+    while (status && compressor_.is_saturated()) status = co_await append_compressed_group();
     rest = rest.subspan(chunk_count);
   }
+  status = co_await finish_compression(status);
+  if (!status) co_return status;
   co_return co_await limit_partial_blocks();
+}
+
+std::optional<VolumeId> BlockMapWriter::find_compressed_lineage(VolumeId volume_id) const {
+  const auto volume = options_.compressed_volumes.find(volume_id);
+  if (volume == options_.compressed_volumes.end() ||
+      !state_.families.at(state_.family_ids.get_family_id(volume_id))->get_located_bytes()) {
+    return std::nullopt;
+  }
+  return volume->second;
+}
+
+Task<Status> BlockMapWriter::append_compressed_group() {
+  const BlockCompressor::Group group = co_await compressor_.take_group();
+  const std::shared_ptr<const void> owner = group.fragments;
+  std::vector<BlockAppend> whole_blocks;
+  ByteSpan fragments = group.fragments->get_bytes();
+  for (size_t index = 0; index < group.blocks.size(); ++index) {
+    const size_t size = group.fragment_sizes[index];
+    if (size == 0) {
+      whole_blocks.push_back(group.blocks[index]);
+    } else {
+      written_fragments_.add_fragment(fragments.first(size), owner);
+      fragments = fragments.subspan(size);
+    }
+  }
+  const Status status = co_await append_data(LogStream::kHostData, whole_blocks);
+  if (!status) co_return status;
+  co_return co_await written_fragments_.append_full_stripes();
+}
+
+Task<Status> BlockMapWriter::finish_compression(Status status) {
+  while (status && !compressor_.is_empty()) status = co_await append_compressed_group();
+  // Other threads read the batch's data until their groups end.
+  while (!compressor_.is_empty()) co_await compressor_.take_group();
+  if (!status) co_return status;
+  co_return co_await written_fragments_.append_all_fragments();
 }
 
 KeyRange BlockMapWriter::get_own_keys(const ChunkChange& change) const {
@@ -413,27 +499,34 @@ Task<Status> BlockMapWriter::write_chunks(std::span<const std::span<ChunkChange>
   appends.reserve(2 * kWritesPerLookupGroup);
   for (const ChunkChange& change : std::views::join(chunks)) {
     for (const OwnedBlocks& blocks : change.written_blocks) {
-      add_slot_writes(change.chunk, blocks, change.writes, appends);
+      add_slot_writes(change, blocks, appends);
     }
   }
   co_await reserve_update_time();
   co_return co_await append_data(LogStream::kHostData, appends);
 }
 
-void BlockMapWriter::add_slot_writes(ChunkId chunk, OwnedBlocks written,
-                                     std::span<const BlockWrite> writes,
+void BlockMapWriter::add_slot_writes(const ChunkChange& change, OwnedBlocks written,
                                      std::vector<BlockAppend>& appends) {
-  for (const BlockWrite& write : writes) {
+  const std::optional<VolumeId> lineage_id = compressor_.find_selected_lineage(change.volume_id);
+  for (const BlockWrite& write : change.writes) {
     if ((written.mask & get_block_bit(write.block_index)) == 0) continue;
-    const TreeKey key = chunk.get_location_key(written.slot, write.block_index % kBlocksPerChunk);
-    if ((write.inherited_sectors | write.lost_sectors) != 0) options_.on_unreadable_block(key);
+    const TreeKey key =
+        change.chunk.get_location_key(written.slot, write.block_index % kBlocksPerChunk);
+    const bool is_damaged = (write.inherited_sectors | write.lost_sectors) != 0;
+    if (is_damaged) options_.on_unreadable_block(key);
     if (write.lost_sectors == kAllSectors) {
-      locations_.put(make_pointer_entry(key, kDestroyedBlock));
+      put_location(make_pointer_entry(key, kDestroyedBlock));
+      continue;
+    }
+    std::optional<uint32_t> checksum = write.checksum;
+    if (!checksum && options_.find_checksum) checksum = options_.find_checksum(write.data);
+    const BlockAppend append{write.data, make_data_tag(key), checksum,
+                             /*is_borrowed=*/checksum.has_value()};
+    if (lineage_id && !is_damaged) {
+      compressor_.add_block(append, *lineage_id);
     } else {
-      std::optional<uint32_t> checksum = write.checksum;
-      if (!checksum && options_.find_checksum) checksum = options_.find_checksum(write.data);
-      appends.push_back(
-          {write.data, make_data_tag(key), checksum, /*is_borrowed=*/checksum.has_value()});
+      appends.push_back(append);
     }
   }
 }
@@ -459,7 +552,7 @@ Task<Status> BlockMapWriter::append_data(LogStream stream, std::span<const Block
                              get_location_block_index(get_tag_key(part[index].tag)), checksum,
                              *part[index].checksum);
       }
-      locations_.put(make_location_entry({pointers[index], part[index].tag}));
+      put_location(make_location_entry({pointers[index], part[index].tag}));
     }
   }
   co_return Status();
@@ -529,7 +622,7 @@ Task<> BlockMapWriter::reserve_update_time() {
 }
 
 uint64_t BlockMapWriter::estimate_flush_pages(uint64_t page_count) const {
-  uint64_t change_count = 0;
+  uint64_t change_count = relocated_fragments_.get_pending_fragment_count();
   for (const BufferedTree* tree : {&owners_, &locations_, &dead_blocks_}) {
     change_count += tree->get_pending_update_count() + tree->get_pending_relocation_count();
   }
@@ -567,17 +660,31 @@ Task<Status> BlockMapWriter::flush_dead_blocks() {
   return dead_blocks_.flush(options_.shape, {options_.max_detached_level, key_limit});
 }
 
+Task<> BlockMapWriter::erase_dead_marks(SegmentId segment_id, const SegmentUsage& usage) {
+  for (uint32_t offset = 0; offset < usage.end_offset; offset += kBlocksPerChunk) {
+    dead_blocks_.erase(get_dead_block_key(make_block_address(segment_id, offset)));
+    co_await slicer_.reserve_time(kTreeUpdateCost);
+  }
+  // Few of the keys that fragments can have exist. Those on an unreadable page are dropped if it is
+  // ever reattached.
+  for (KeyRange keys = get_dead_block_keys(segment_id); usage.fragments && keys.begin < keys.end;) {
+    const BufferedTree::PartialScan marks = co_await dead_blocks_.scan_readable(
+        keys, kPageSlotCount, BufferedTree::ScanDepth::kAttachedPages);
+    keys.begin = marks.entries.empty() ? keys.end : marks.entries.back().key.get_group_end();
+    for (const TreeEntry& mark : marks.entries) dead_blocks_.erase(mark.key);
+    co_await slicer_.reserve_time(kTreeUpdateCost * marks.entries.size());
+  }
+}
+
 Task<Result<BlockMapState>> BlockMapWriter::finish() {
-  Status status = co_await flush_family_trees();
+  Status status = co_await relocated_fragments_.append_all_fragments();
+  if (status) status = co_await flush_family_trees();
   if (!status) co_return forward_error(status);
+  update_family_sizes();
 
   const SegmentTable removed_segments = log_.remove_empty_segments();
-  for (const auto& [segment_id, usage] : removed_segments) {
-    if (!usage.holds_data()) continue;
-    for (uint32_t offset = 0; offset < usage.end_offset; offset += kBlocksPerChunk) {
-      dead_blocks_.erase(get_dead_block_key(make_block_address(segment_id, offset)));
-      co_await slicer_.reserve_time(kTreeUpdateCost);
-    }
+  for (const auto& segment : removed_segments) {
+    if (segment.second.holds_data()) co_await erase_dead_marks(segment.first, segment.second);
   }
   status = co_await flush_dead_blocks();
   if (!status) co_return forward_error(status);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "store/map/block_compressor.h"
 #include "store/map/block_map.h"
 #include "store/map/chunk_tip.h"
 #include "store/map/chunk_view_cache.h"
+#include "store/map/fragment_packer.h"
 #include "store/map/live_data.h"
 
 namespace pairstore {
@@ -46,6 +48,11 @@ class BlockMapWriter {
     // write_blocks() is called more than once, so that ChunkTips can save scans.
     bool has_several_batches = false;
     std::function<uint32_t(const std::byte*)> find_checksum;  // See CheckpointBatch.
+    const LineageIds& compressed_volumes;                     // Likewise.
+    FragmentCodec& codec;
+    CipherFactory make_cipher;  // That of codec.
+    // Receives the address of an unreadable fragment whose key is unknown.
+    std::function<void(BlockAddress)> on_unreadable_cell;
   };
 
   struct Relocation {
@@ -75,7 +82,8 @@ class BlockMapWriter {
   Task<Status> write_blocks(std::vector<BlockWrite> writes);
   // Ignores the budget while more than max_used_blocks are used.
   Task<Status> run_sweeps(uint64_t max_used_blocks);
-  // Moves the live blocks among those of a committed stripe. Fails only if an append does.
+  // Moves the live ones among list_stored_blocks() of a committed stripe. Fails only if an append
+  // does.
   // With may_destroy, the unreadable data blocks become kDestroyedBlock instead of staying.
   Task<Result<Relocation>> relocate_blocks(std::vector<TaggedBlock> blocks, bool may_destroy);
   // The same for data blocks that have been read already.
@@ -85,6 +93,10 @@ class BlockMapWriter {
 
   // Returns a generous estimate of the pages that finish() writes, if the trees have page_count.
   [[nodiscard]] uint64_t estimate_flush_pages(uint64_t page_count) const;
+  // Returns the cells that finish() appends for the fragments that have been relocated.
+  [[nodiscard]] uint64_t get_pending_cell_count() const {
+    return relocated_fragments_.get_pending_cell_count();
+  }
   [[nodiscard]] std::vector<ChangedChunks> take_changed_chunks() {
     return std::move(changed_chunks_);
   }
@@ -139,9 +151,19 @@ class BlockMapWriter {
   static bool set_own_blocks(ChunkChange& change, EntrySpan own_entries);
   // Returns true, with written_blocks set, if cached pages show that no ownership entry changes.
   bool try_find_cached_own_blocks(std::span<ChunkChange> changes);
-  // Adds the writes in written.mask to appends, or records them as destroyed.
-  void add_slot_writes(ChunkId chunk, OwnedBlocks written, std::span<const BlockWrite> writes,
+  // Adds the writes in written.mask to appends or to the compressor, or records them as destroyed.
+  void add_slot_writes(const ChunkChange& change, OwnedBlocks written,
                        std::vector<BlockAppend>& appends);
+  // Returns nullopt unless the volume's writes may be compressed.
+  [[nodiscard]] std::optional<VolumeId> find_compressed_lineage(VolumeId volume_id) const;
+  // Appends the compressor's oldest group, except for fragments that do not fill a stripe.
+  Task<Status> append_compressed_group();
+  // Waits for all of the compressor's groups, and appends them unless status is an error.
+  Task<Status> finish_compression(Status status);
+  // Every location entry but a tombstone is added here.
+  void put_location(const TreeEntry& entry);
+  void free_location(const TreeEntry& replaced);
+  void update_family_sizes();
   // Sweeps the family, whatever the budget, until it has a free layer ID for each of its volumes.
   // Call it before each step that adds layers.
   Task<Status> reserve_layer_ids(FamilyId family_id);
@@ -166,6 +188,7 @@ class BlockMapWriter {
   // Marks the blocks as dead. It is fastest if addresses are sorted.
   void free_data_blocks(std::span<const BlockAddress> addresses);
   Task<Status> flush_dead_blocks();
+  Task<> erase_dead_marks(SegmentId segment_id, const SegmentUsage& usage);
 
   // In block_relocation.cc.
   [[nodiscard]] LivenessSources get_liveness_sources() const {
@@ -176,6 +199,10 @@ class BlockMapWriter {
                                     std::span<const TaggedBlock> blocks);
   Task<Status> copy_data(std::span<const TaggedBlock> blocks, bool may_destroy,
                          Status& read_status);
+  Task<Status> relocate_fragments(const LoadedFragments& loaded, Relocation& relocation);
+  Task<> keep_unreadable_fragments(const LoadedFragments& loaded, bool may_destroy,
+                                   Status& read_status);
+  void keep_unreadable_block(TreeKey key, bool may_destroy);
   Task<Relocation> relocate_pages(std::span<const TaggedBlock> blocks);
 
   // In block_map_repair.cc.
@@ -204,6 +231,11 @@ class BlockMapWriter {
   BufferedTree owners_;
   BufferedTree locations_;
   BufferedTree dead_blocks_;
+  BlockCompressor compressor_;
+  FragmentPacker written_fragments_;  // Empty between the steps of the transaction.
+  FragmentPacker relocated_fragments_;
+  // The changes of VolumeFamily::get_located_bytes(), which finish() applies.
+  absl::btree_map<FamilyId, int64_t> located_byte_changes_;
   absl::btree_map<TreeKey, ChunkTip> tips_;  // By ChunkId::get_key().
   std::vector<ChangedChunks> changed_chunks_;
   EntryVector scanned_entries_;  // Only so that lookups reuse its memory.

@@ -14,17 +14,24 @@ constexpr uint64_t kMaxBorrowedBlockCount = 64 * kMiB / kBlockSize;
 
 Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
     std::vector<TaggedBlock> blocks, bool may_destroy) {
-  if (blocks.empty() || get_tag_kind(blocks.front().tag) != BlockKind::kData) {
+  std::vector<TaggedBlock> fragments = extract_fragments(blocks);
+  if (fragments.empty() &&
+      (blocks.empty() || get_tag_kind(blocks.front().tag) != BlockKind::kData)) {
     co_return co_await relocate_pages(blocks);
   }
+  const Task<LoadedFragments> fragment_load =
+      load_unmarked_fragments(dead_blocks_, log_.get_array(), std::move(fragments));
   Relocation relocation;
   std::vector<TaggedBlock> live_blocks =
       co_await select_live_data(get_liveness_sources(), std::move(blocks), relocation.read_status);
   relocation.live_count = live_blocks.size();
   if (!live_blocks.empty()) record_probe("store.live_data_selected");
   std::ranges::sort(live_blocks, {}, &TaggedBlock::tag);
-  const Status status = co_await copy_data(live_blocks, may_destroy, relocation.read_status);
+  Status status = co_await copy_data(live_blocks, may_destroy, relocation.read_status);
+  const LoadedFragments loaded = co_await fragment_load;
+  if (status) status = co_await relocate_fragments(loaded, relocation);
   if (!status) co_return forward_error(status);
+  co_await keep_unreadable_fragments(loaded, may_destroy, relocation.read_status);
   // A block whose entry is unreadable keeps it. Reads fail, because segment IDs are never reused.
   if (may_destroy) relocation.read_status = {};
   co_return relocation;
@@ -36,9 +43,58 @@ Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_loaded_blocks(
   const std::vector<TaggedBlock> live_blocks =
       co_await select_live_data(get_liveness_sources(), loaded.blocks, relocation.read_status);
   relocation.live_count = live_blocks.size();
-  const Status status = co_await append_loaded_blocks(loaded, live_blocks);
+  Status status = co_await append_loaded_blocks(loaded, live_blocks);
+  if (status) status = co_await relocate_fragments(loaded.fragments, relocation);
   if (!status) co_return forward_error(status);
   co_return relocation;
+}
+
+Task<Status> BlockMapWriter::relocate_fragments(const LoadedFragments& loaded,
+                                                Relocation& relocation) {
+  const std::vector<TaggedBlock> live_fragments =
+      co_await select_live_data(get_liveness_sources(), loaded.fragments, relocation.read_status);
+  if (live_fragments.empty()) co_return Status();
+  record_probe("store.fragments_relocated");
+  relocation.live_count += live_fragments.size();
+  std::vector<std::pair<BlockTag, ByteSpan>> contents;
+  ByteSpan rest = *loaded.contents;
+  for (const TaggedBlock& fragment : loaded.fragments) {
+    const size_t size = get_stored_size(fragment.pointer);
+    if (contents.size() < live_fragments.size() &&
+        live_fragments[contents.size()].pointer == fragment.pointer) {
+      contents.emplace_back(fragment.tag, rest.first(size));
+    }
+    rest = rest.subspan(size);
+  }
+  std::ranges::sort(contents, {}, &std::pair<BlockTag, ByteSpan>::first);
+  const std::shared_ptr<const void> owner = loaded.contents;
+  for (const auto& [tag, fragment] : contents) relocated_fragments_.add_fragment(fragment, owner);
+  co_return co_await relocated_fragments_.append_full_stripes();
+}
+
+Task<> BlockMapWriter::keep_unreadable_fragments(const LoadedFragments& loaded, bool may_destroy,
+                                                 Status& read_status) {
+  if (loaded.read_status) co_return;
+  record_probe("store.unreadable_fragment_kept");
+  read_status = loaded.read_status;
+  std::vector<TaggedBlock> keyed_fragments;
+  for (const TaggedBlock& fragment : loaded.unreadable_fragments) {
+    if (get_tag_kind(fragment.tag) == BlockKind::kData) {
+      keyed_fragments.push_back(fragment);
+    } else {
+      options_.on_unreadable_cell(get_cell_address(fragment.pointer));
+    }
+  }
+  keyed_fragments =
+      co_await select_live_data(get_liveness_sources(), std::move(keyed_fragments), read_status);
+  for (const TaggedBlock& fragment : keyed_fragments) {
+    keep_unreadable_block(get_tag_key(fragment.tag), may_destroy);
+  }
+}
+
+void BlockMapWriter::keep_unreadable_block(TreeKey key, bool may_destroy) {
+  options_.on_unreadable_block(key);
+  if (may_destroy) put_location(make_pointer_entry(key, kDestroyedBlock));
 }
 
 Task<Status> BlockMapWriter::append_loaded_blocks(const LoadedBlocks& loaded,
@@ -73,9 +129,7 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, bool
   }
   if (blocks.size() == 1) {
     record_probe("store.unreadable_block_kept");
-    const TreeKey key = get_tag_key(blocks.front().tag);
-    options_.on_unreadable_block(key);
-    if (may_destroy) locations_.put(make_pointer_entry(key, kDestroyedBlock));
+    keep_unreadable_block(get_tag_key(blocks.front().tag), may_destroy);
     if (!is_mutation_enabled("unreadable-block-retention")) read_status = forward_error(contents);
     co_return Status();
   }

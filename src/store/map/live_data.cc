@@ -5,19 +5,52 @@ namespace {
 
 constexpr Duration kLivenessLookupCost(200);
 
+Task<BufferedTree::PartialScan> scan_dead_marks(const BufferedTree& dead_blocks,
+                                                std::span<const TaggedBlock> blocks) {
+  const auto get_address = [](const TaggedBlock& block) { return get_cell_address(block.pointer); };
+  const auto bounds = std::ranges::minmax(blocks, {}, get_address);
+  return dead_blocks.scan_readable({get_dead_block_key(get_address(bounds.min)),
+                                    get_dead_block_key(get_address(bounds.max)).get_group_end()});
+}
+
+// Bisects after damage, so that only the unreadable fragments are left out.
+Task<> add_fragments(BlockSource& source, std::span<const TaggedBlock> fragments,
+                     LoadedFragments& loaded) {
+  std::vector<BlockPointer> pointers(fragments.size());
+  std::ranges::transform(fragments, pointers.begin(), &TaggedBlock::pointer);
+  const bool has_one_cell = list_cells(source, pointers).size() == 1;
+  Result<Bytes> contents = co_await read_fragments(source, std::move(pointers));
+  if (contents) {
+    ByteSpan rest = *contents;
+    for (const TaggedBlock& fragment : fragments) {
+      loaded.fragments.push_back({fragment.pointer, make_data_tag(get_fragment_key(rest))});
+      rest = rest.subspan(get_stored_size(fragment.pointer));
+    }
+    if (loaded.contents->empty()) {
+      *loaded.contents = std::move(*contents);
+    } else {
+      append_bytes(*loaded.contents, *contents);
+    }
+  } else if (contents.error().code == ErrorCode::kUnavailable) {
+    loaded.read_status = forward_error(contents);
+  } else if (fragments.size() == 1 || has_one_cell) {
+    std::ranges::copy(fragments, std::back_inserter(loaded.unreadable_fragments));
+    if (loaded.read_status) loaded.read_status = forward_error(contents);
+  } else {
+    co_await add_fragments(source, fragments.first(fragments.size() / 2), loaded);
+    co_await add_fragments(source, fragments.subspan(fragments.size() / 2), loaded);
+  }
+}
+
 }  // namespace
 
 Task<std::vector<TaggedBlock>> select_live_data(LivenessSources sources,
                                                 std::vector<TaggedBlock> blocks,
                                                 Status& read_status) {
   if (blocks.empty()) co_return blocks;
-  const auto bounds = std::ranges::minmax(
-      blocks, {}, [](const TaggedBlock& block) { return block.pointer.address; });
-  const KeyRange keys{get_dead_block_key(bounds.min.pointer.address),
-                      get_dead_block_key(bounds.max.pointer.address).get_group_end()};
-  const BufferedTree::PartialScan dead_masks = co_await sources.dead_blocks.scan_readable(keys);
+  const BufferedTree::PartialScan dead_masks = co_await scan_dead_marks(sources.dead_blocks, blocks);
   std::erase_if(blocks, [&](const TaggedBlock& block) {
-    return is_marked_dead(dead_masks.entries, block.pointer.address) ||
+    return is_marked_dead(dead_masks.entries, block.pointer) ||
            !sources.state.families.contains(get_key_chunk(get_tag_key(block.tag)).family_id);
   });
   co_await sources.slicer.reserve_time(kLivenessLookupCost * blocks.size());
@@ -46,6 +79,26 @@ Task<std::vector<TaggedBlock>> select_live_data(LivenessSources sources,
     }
   }
   co_return live_blocks;
+}
+
+std::vector<TaggedBlock> extract_fragments(std::vector<TaggedBlock>& blocks) {
+  const auto has_fragment = [](const TaggedBlock& block) { return is_fragment(block.pointer); };
+  std::vector<TaggedBlock> fragments;
+  std::ranges::copy_if(blocks, std::back_inserter(fragments), has_fragment);
+  std::erase_if(blocks, has_fragment);
+  return fragments;
+}
+
+Task<LoadedFragments> load_unmarked_fragments(const BufferedTree& dead_blocks, BlockSource& source,
+                                              std::vector<TaggedBlock> fragments) {
+  LoadedFragments loaded;
+  if (fragments.empty()) co_return loaded;
+  const BufferedTree::PartialScan dead_masks = co_await scan_dead_marks(dead_blocks, fragments);
+  std::erase_if(fragments, [&](const TaggedBlock& fragment) {
+    return is_marked_dead(dead_masks.entries, fragment.pointer);
+  });
+  co_await add_fragments(source, fragments, loaded);
+  co_return loaded;
 }
 
 Task<Result<LoadedBlocks>> load_blocks(BlockSource& source, std::vector<TaggedBlock> blocks) {

@@ -2,12 +2,12 @@
 // their layout.
 #pragma once
 
-#include "store/tree/tree_page.h"
+#include "store/map/fragment.h"
 
 namespace pairstore {
 
 struct Location {
-  BlockPointer pointer;
+  BlockPointer pointer;  // Of a whole block, or see is_fragment().
   SectorMask lost_sectors = 0;  // Reads of them fail, whatever the data block holds there.
 };
 
@@ -17,10 +17,6 @@ inline constexpr unsigned kFlagShift = 63;
 inline constexpr unsigned kMaskShift = 55;
 inline constexpr unsigned kWidthShift = 50;
 inline constexpr unsigned kTagMaskShift = 8;
-
-constexpr uint64_t get_low_bits(uint64_t value, unsigned bit_count) {
-  return value & ((uint64_t{1} << bit_count) - 1);
-}
 
 }  // namespace location_internal
 
@@ -32,11 +28,11 @@ inline bool has_lost_sectors(const TreeEntry& entry) {
 inline Location decode_location(const TreeEntry& entry) {
   namespace layout = location_internal;
   if (!has_lost_sectors(entry)) return {entry.get_pointer()};
-  const auto width = static_cast<unsigned>(layout::get_low_bits(
+  const auto width = static_cast<unsigned>(get_low_bits(
       entry.value >> layout::kWidthShift, layout::kMaskShift - layout::kWidthShift));
-  const SegmentId segment_id = layout::get_low_bits(entry.value, layout::kWidthShift) >> width;
+  const SegmentId segment_id = get_low_bits(entry.value, layout::kWidthShift) >> width;
   return {
-      {make_block_address(segment_id, layout::get_low_bits(entry.value, width)), entry.checksum},
+      {make_block_address(segment_id, get_low_bits(entry.value, width)), entry.checksum},
       static_cast<SectorMask>(entry.value >> layout::kMaskShift)};
 }
 

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "store/map/fragment.h"
 #include "store/map/volume_family.h"
-#include "store/tree/tree_page.h"
 
 namespace pairstore {
 
@@ -125,11 +125,29 @@ constexpr TreeKey get_dead_block_key(BlockAddress address) {
   return make_group_key(address / kBlocksPerChunk);
 }
 
-// entries are those of the dead block tree in a range that covers address.
-inline bool is_marked_dead(EntrySpan entries, BlockAddress address) {
-  const TreeKey key = get_dead_block_key(address);
-  const EntrySpan found = select_entries(entries, {key, key.get_group_end()});
-  return !found.empty() && (found.front().value & get_block_bit(address)) != 0;
+constexpr KeyRange get_dead_block_keys(SegmentId segment_id) {
+  return {get_dead_block_key(make_block_address(segment_id, 0)),
+          get_dead_block_key(make_block_address(segment_id + 1, 0))};
+}
+
+// Returns the entry of the dead block tree that marks only this block or fragment. Fragments of 2^n
+// or more granules never start in the same aligned 2^n, so the entries of large ones are few.
+inline TreeEntry make_dead_mark(BlockPointer pointer) {
+  const BlockAddress address = get_cell_address(pointer);
+  TreeEntry mark{.key = get_dead_block_key(address), .value = get_block_bit(address)};
+  if (is_fragment(pointer)) {
+    const Fragment fragment = decode_fragment(pointer);
+    mark.key.index =
+        (std::bit_ceil(kGranulesPerCell) + fragment.first_granule) / std::bit_floor(fragment.granule_count);
+  }
+  return mark;
+}
+
+// entries are those of the dead block tree in a range that covers the block.
+inline bool is_marked_dead(EntrySpan entries, BlockPointer pointer) {
+  const TreeEntry mark = make_dead_mark(pointer);
+  const EntrySpan found = select_entries(entries, {mark.key, mark.key.get_successor()});
+  return !found.empty() && (found.front().value & mark.value) != 0;
 }
 
 }  // namespace pairstore

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "store/map/layer_table.h"
+#include "store/store.h"
 
 namespace pairstore {
 
@@ -70,6 +71,15 @@ class VolumeFamily {
   [[nodiscard]] const std::optional<Sweep>& get_sweep() const { return sweep_; }
   // The data blocks in the ownership tree. Format version 1 did not record them.
   [[nodiscard]] std::optional<uint64_t> get_used_blocks() const { return used_blocks_; }
+  // The stored size of the blocks of all its location entries. That includes the entries that newer
+  // ones hide, because no write reads what it replaces. Only a family that has counted them from its
+  // start has a value, and only such a family has fragments.
+  [[nodiscard]] std::optional<uint64_t> get_located_bytes() const { return located_bytes_; }
+  void set_located_bytes(uint64_t located_bytes) { located_bytes_ = located_bytes; }
+  [[nodiscard]] CompressedSize get_size() const {
+    const uint64_t logical_bytes = used_blocks_.value_or(0) * kBlockSize;
+    return {logical_bytes, std::min(logical_bytes, located_bytes_.value_or(logical_bytes))};
+  }
   // True if mapped_blocks can be too high, after changes to chunks whose entries were unreadable.
   [[nodiscard]] bool needs_recount() const { return needs_recount_; }
 
@@ -124,6 +134,7 @@ class VolumeFamily {
   LayerTable layers_;
   std::optional<Sweep> sweep_;
   std::optional<uint64_t> used_blocks_ = 0;
+  std::optional<uint64_t> located_bytes_;
   bool needs_recount_ = false;
   uint32_t birth_ = 0;
   LayerId min_free_layer_id_ = 1;  // All lower IDs are in use.

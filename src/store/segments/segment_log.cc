@@ -42,10 +42,9 @@ void SegmentLog::roll_back() {
   open_segment_ids_ = {};
 }
 
-Status SegmentLog::append_blocks(LogStream stream, std::span<const BlockAppend> blocks,
-                                 std::vector<BlockPointer>& pointers) {
+Result<AppendRoom> SegmentLog::prepare_append(LogStream stream) {
   SegmentId& segment_id = open_segment_ids_[std::to_underlying(stream)];
-  while (!blocks.empty()) {
+  while (true) {
     if (segment_id == 0) {
       if (array_.get_free_segment_count() == 0) {
         return make_error(ErrorCode::kNoSpace, "all {} segments are in use", segments_.size());
@@ -58,16 +57,45 @@ Status SegmentLog::append_blocks(LogStream stream, std::span<const BlockAppend> 
       }
       segments_[segment_id].stream = stream;
     }
+    const AppendRoom room = array_.prepare_append(segment_id);
+    if (room.cell_count > 0) return room;
+    finish_stripe(std::exchange(segment_id, 0));
+  }
+}
+
+Status SegmentLog::append_blocks(LogStream stream, std::span<const BlockAppend> blocks,
+                                 std::vector<BlockPointer>& pointers) {
+  while (!blocks.empty()) {
+    if (const Result<AppendRoom> room = prepare_append(stream); !room) return forward_error(room);
+    const SegmentId segment_id = open_segment_ids_[std::to_underlying(stream)];
     const size_t appended_count = array_.append_blocks(segment_id, blocks, pointers);
-    if (appended_count == 0) {
-      finish_stripe(std::exchange(segment_id, 0));
-      continue;
-    }
     segments_.at(segment_id).live_blocks += appended_count;
     appended_block_counts_[std::to_underlying(stream)] += appended_count;
     blocks = blocks.subspan(appended_count);
   }
   return {};
+}
+
+void SegmentLog::convert_to_fragments(SegmentId segment_id, uint32_t cell_count,
+                                      FragmentUsage fragments) {
+  SegmentUsage& usage = segments_.at(segment_id);
+  const FragmentUsage previous = usage.fragments.value_or(FragmentUsage());
+  fragments.fragment_count += previous.fragment_count;
+  fragments.granule_count += previous.granule_count;
+  usage.live_blocks += fragments.get_cell_count() - previous.get_cell_count() - cell_count;
+  usage.fragments = fragments;
+}
+
+bool SegmentLog::free_fragment(SegmentId segment_id, uint32_t granule_count) {
+  const auto found = segments_.find(segment_id);
+  if (found == segments_.end()) return false;
+  FragmentUsage& fragments = found->second.fragments.value();
+  PAIRSTORE_CHECK(fragments.granule_count >= granule_count);
+  const uint32_t previous_cell_count = fragments.get_cell_count();
+  --fragments.fragment_count;
+  fragments.granule_count -= granule_count;
+  found->second.live_blocks -= previous_cell_count - fragments.get_cell_count();
+  return true;
 }
 
 void SegmentLog::finish_stripes() {

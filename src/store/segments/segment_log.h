@@ -20,6 +20,19 @@ inline constexpr size_t kStreamCount = 3;
 // The computation for one appended block, for a TimeSlicer.
 inline constexpr Duration kBlockAppendCost(800);
 
+// Compressed blocks are stored as fragments, whose sizes are multiples of this part of a block.
+inline constexpr uint32_t kGranulesPerCell = 62;
+
+struct FragmentUsage {
+  uint32_t fragment_count = 0;
+  uint32_t granule_count = 0;
+
+  bool operator==(const FragmentUsage&) const = default;
+  [[nodiscard]] uint32_t get_cell_count() const {
+    return static_cast<uint32_t>(divide_rounding_up(granule_count, kGranulesPerCell));
+  }
+};
+
 struct SegmentUsage {
   LogStream stream = LogStream::kMetadata;
   // Appended and not freed. An overwritten data block is freed with a delay, when its block map
@@ -29,6 +42,8 @@ struct SegmentUsage {
   uint32_t end_offset = 0;
   // Garbage collection has moved every live block below this offset.
   uint32_t collected_offset = 0;
+  // The live fragments, if it has ever had any. live_blocks includes the cells that they would fill.
+  std::optional<FragmentUsage> fragments;
 
   [[nodiscard]] bool holds_data() const { return stream != LogStream::kMetadata; }
   // Between transactions, only the pages of detached subtrees outlast their segment's collection.
@@ -73,11 +88,16 @@ class SegmentLog {
   // Appends one pointer for each block to `pointers`. Fails with kNoSpace if no segment is free.
   Status append_blocks(LogStream stream, std::span<const BlockAppend> blocks,
                        std::vector<BlockPointer>& pointers);
+  // Returns the room that an immediate append_blocks() has, which is not empty. Fails like it.
+  Result<AppendRoom> prepare_append(LogStream stream);
+  // Counts fragments as live, in place of the cell_count appended blocks that hold them.
+  void convert_to_fragments(SegmentId segment_id, uint32_t cell_count, FragmentUsage fragments);
   // Brings end_offset and the array's descriptors up to date with every append.
   void finish_stripes();
   // Returns false if the segment has been removed.
   bool free_blocks(SegmentId segment_id, uint32_t block_count);
   bool free_block(BlockAddress address) { return free_blocks(get_segment_id(address), 1); }
+  bool free_fragment(SegmentId segment_id, uint32_t granule_count);
   void set_collected_offset(SegmentId segment_id, uint32_t offset);
   // Removes and returns the segments that hold no live block.
   SegmentTable remove_empty_segments();

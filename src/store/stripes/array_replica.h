@@ -32,6 +32,9 @@ class ArrayReplica final : public BlockSource {
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) override {
     reader_.read_blocks(reads, std::move(on_complete));
   }
+  [[nodiscard]] BlockAddress get_next_row_address(BlockAddress address) const override {
+    return reader_.get_next_row_address(address);
+  }
   // See SegmentArray::read_stripe_summary(). Fails if the layout lacks the stripe.
   Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id, uint32_t offset);
 

@@ -19,6 +19,10 @@ class BlockReader {
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
   Task<Result<StripeSummary>> read_stripe_summary(SegmentPointer segment, uint32_t offset);
+  [[nodiscard]] BlockAddress get_next_row_address(BlockAddress address) const {
+    const auto entry = segments_.find(get_segment_id(address));
+    return address + (entry == segments_.end() ? 1 : entry->second->data_column_count);
+  }
   // Counts the runs of cells for which a disk has returned wrong data or a media error.
   [[nodiscard]] uint64_t get_damaged_run_count() const { return damaged_run_count_; }
 

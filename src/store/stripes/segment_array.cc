@@ -224,6 +224,10 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     return writer_.append_blocks(table_.get_segment(segment_id), blocks, pointers);
   }
 
+  AppendRoom prepare_append(SegmentId segment_id) override {
+    return writer_.prepare_append(table_.get_segment(segment_id));
+  }
+
   void finish_stripe(SegmentId segment_id) override { writer_.finish_stripe(segment_id); }
 
   Task<> wait_for_write_capacity() override { return writer_.wait_for_write_capacity(); }
@@ -247,6 +251,10 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) override {
     reader_.read_blocks(reads, std::move(on_complete));
+  }
+
+  [[nodiscard]] BlockAddress get_next_row_address(BlockAddress address) const override {
+    return reader_.get_next_row_address(address);
   }
 
   Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id, uint32_t offset) override {

@@ -49,6 +49,16 @@ struct BlockAppend {
   const std::shared_ptr<const void>* owner = nullptr;
 };
 
+// The next cell_count blocks of one append go to one stripe. They fill one column after another.
+struct AppendRoom {
+  uint32_t cell_count = 0;
+  uint32_t column_count = 0;
+
+  [[nodiscard]] size_t get_column_length(size_t column_index) const {
+    return divide_rounding_up(cell_count - column_index, column_count);
+  }
+};
+
 struct BlockRead {
   BlockPointer pointer;
   std::byte* destination;  // kBlockSize bytes.
@@ -121,6 +131,9 @@ class BlockSource {
   // reads need not outlive the call. on_complete runs from the event loop, after the last access to
   // a destination. On failure, the contents of every destination are unspecified.
   virtual void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) = 0;
+  // Returns the address of the next block in the same column. If address has no segment, neither
+  // has the result.
+  [[nodiscard]] virtual BlockAddress get_next_row_address(BlockAddress address) const = 0;
 };
 
 // Append-only, erasure-coded segments of checksummed blocks on a pool's data disks. A segment is a
@@ -181,6 +194,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   // if the segment accepts no more appends: it is full, or the set of available disks has changed.
   virtual size_t append_blocks(SegmentId segment_id, std::span<const BlockAppend> blocks,
                                std::vector<BlockPointer>& pointers) = 0;
+  // Returns the free cells of the current stripe, or none if the segment accepts no more appends.
+  virtual AppendRoom prepare_append(SegmentId segment_id) = 0;
   // Ends the segment's current stripe, if any, so that describe_segment() covers every append.
   virtual void finish_stripe(SegmentId segment_id) = 0;
   // Waits until the unwritten stripes with blocks that are not borrowed are below a size limit.

@@ -29,6 +29,7 @@ class StripeBuffer {
   [[nodiscard]] const Status& get_encoding_status() const { return encoding_status_; }
   [[nodiscard]] ByteSpan get_column(size_t column) const;
 
+  [[nodiscard]] uint32_t get_free_cell_count() const;
   [[nodiscard]] bool is_full() const { return get_free_cell_count() == 0; }
   [[nodiscard]] const Segment& get_segment() const { return *segment_; }
   [[nodiscard]] uint32_t get_first_row() const { return header_.first_row; }
@@ -37,7 +38,6 @@ class StripeBuffer {
   [[nodiscard]] const std::shared_ptr<Bytes>& get_cells() const { return cells_; }
 
  private:
-  [[nodiscard]] uint32_t get_free_cell_count() const;
   [[nodiscard]] std::byte* get_cell(size_t column, uint32_t row) const;
   // Returns the copy, so that what is written can be verified.
   ByteSpan copy_block(uint32_t cell, const std::byte* data);

@@ -40,16 +40,22 @@ Task<> StripeWriter::begin_checkpoint() {
   initially_suspended_disks_ = disks_.select_disks(&Disk::is_suspended);
 }
 
-size_t StripeWriter::append_blocks(const SegmentPointer& segment,
-                                   std::span<const BlockAppend> blocks,
-                                   std::vector<BlockPointer>& pointers) {
+AppendRoom StripeWriter::prepare_append(const SegmentPointer& segment) {
   // A new segment accepts its first append in any case, so that the caller makes progress.
   const bool is_current = segment->writable_disks == disks_.get_usable_disks() &&
                           segment->preferred_disks == disks_.get_preferred_disks();
   if (!segment->is_open || (!is_current && segment->appended_row_count > 0)) {
     finish_stripe(segment->id);
-    return 0;
+    return {};
   }
+  const StripeBuffer* stripe = get_open_stripe(segment);
+  return {stripe == nullptr ? 0 : stripe->get_free_cell_count(), segment->data_column_count};
+}
+
+size_t StripeWriter::append_blocks(const SegmentPointer& segment,
+                                   std::span<const BlockAppend> blocks,
+                                   std::vector<BlockPointer>& pointers) {
+  if (blocks.empty() || prepare_append(segment).cell_count == 0) return 0;
   size_t count = 0;
   while (count < blocks.size()) {
     StripeBuffer* stripe = get_open_stripe(segment);

@@ -22,6 +22,7 @@ class StripeWriter {
   void defer_writes(Duration duration) { deferral_timer_->start(duration); }
   size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
                        std::vector<BlockPointer>& pointers);
+  AppendRoom prepare_append(const SegmentPointer& segment);
   void finish_stripe(SegmentId segment_id);
   Task<> wait_for_write_capacity();
   Task<Status> flush();

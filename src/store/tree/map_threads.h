@@ -28,6 +28,7 @@ class MapThreads {
   ~MapThreads();
 
   [[nodiscard]] bool is_empty() const { return threads_.empty(); }
+  [[nodiscard]] size_t get_count() const { return threads_.size(); }
 
   // Requires !is_empty(). job stays alive until its task ends. on_complete runs from the event
   // loop of the store's thread, and not after this object's destruction.

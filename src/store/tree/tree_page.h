@@ -87,6 +87,7 @@ enum class BlockKind : uint8_t {
   kLocationPage = 3,
   kOwnershipPage = 4,
   kDeadBlockPage = 5,
+  kPackedData = 6,  // With a CellDirectory instead of a key.
 };
 
 inline BlockTag make_block_tag(BlockKind kind, TreeKey key = {}) {

@@ -122,7 +122,8 @@ void StoreProxy::create_backend(Epoch epoch) {
           [this] { post_to_pool_loop(loop_, [this] { environment_.request_checkpoint(); }); },
       .commit_root = std::bind_front(&StoreProxy::commit_root, this),
       .encoder_threads = backend_->disks.get_encoder_threads(),
-      .host_latencies = &worker_.get_host_latencies()};
+      .host_latencies = &worker_.get_host_latencies(),
+ .make_cipher = environment_.make_cipher};
   LogStore& store = backend_->store.emplace(std::move(environment), TreeShape(), caches_);
   backend_->executor.emplace(
       loop_.get_runtime(),
@@ -147,6 +148,7 @@ void StoreProxy::create_reader(size_t reader_index, Epoch epoch) {
                                 .epoch = epoch,
                                 .session_callbacks = make_session_callbacks(loop, [] {}),
                                 .caches = caches_,
+ .make_cipher = environment_.make_cipher,
                                 .read_on_worker = read_on_worker,
                                 .on_results = make_result_callback(loop)});
 }
@@ -333,7 +335,13 @@ void StoreProxy::handle_disk_state_change() {
 }
 
 uint64_t StoreProxy::get_used_bytes() const {
-  return confirmed_view_->map.used_blocks * kBlockSize;
+  return confirmed_view_->map.get_used_bytes();
+}
+
+uint64_t StoreProxy::get_saved_bytes() const { return confirmed_view_->map.saved_bytes; }
+
+CompressedSize StoreProxy::get_family_size(VolumeId volume_id) const {
+  return confirmed_view_->map.get_family_size(volume_id);
 }
 
 uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {

@@ -49,6 +49,8 @@ class StoreProxy final : public Store, private DiskManager, private StoreReaders
   void handle_disk_state_change() override;
 
   [[nodiscard]] uint64_t get_used_bytes() const override;
+  [[nodiscard]] uint64_t get_saved_bytes() const override;
+  [[nodiscard]] CompressedSize get_family_size(VolumeId volume_id) const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
   [[nodiscard]] uint64_t get_volume_private_bytes(
       VolumeId volume_id, std::optional<uint64_t> max_shared_bytes) const override;

@@ -19,6 +19,7 @@ class StoreReader {
     Epoch epoch;
     DelegatedShelfSessions::Callbacks session_callbacks;
     std::shared_ptr<StoreCaches> caches;
+    CipherFactory make_cipher;
     // Starts the read on the worker, where its last argument then runs.
     Callback<const ReadView&, const StoreRead&, Callback<Status>> read_on_worker;
     Callback<ReadBatch> on_results;
@@ -35,7 +36,7 @@ class StoreReader {
         pages_(array_, caches_->pages),
         blocks_(
             loop_.get_runtime(), pages_, caches_->data, [](FamilyId, BlockInterval) {},
-            &read_ahead_),
+            dependencies.make_cipher, &read_ahead_),
         executor_(loop_.get_runtime(), std::bind_front(&StoreReader::start_read, this),
                   std::move(dependencies.on_results)) {}
 
