@@ -1295,7 +1295,9 @@ components:
         name: {type: string}
         uuid: {type: string, format: uuid, description: 'Never reused, and unchanged by a move'}
         size_bytes: {type: integer, format: int64, minimum: 0}
-        used_bytes: {type: integer, format: int64, minimum: 0}
+        used_bytes: {type: integer, format: int64, minimum: 0, description: 'As stored'}
+        logical_bytes: {type: integer, format: int64, minimum: 0, description: 'used_bytes before compression'}
+        compression: {type: string, enum: ['auto', 'off']}
         reserved: {type: boolean}
         pool: {type: string}
         home_owner: {type: string}
@@ -1423,6 +1425,7 @@ components:
         controller: {type: string, description: 'A home owner, pair or pool to use'}
         shared: {type: boolean}
         reserved: {type: boolean, description: 'Guarantee space for the whole size'}
+        compression: {type: string, enum: ['auto', 'off'], description: 'Default: auto, or off for a reserved volume'}
         beside: {type: string, description: 'A volume whose pool to use'}
     Reservation:
       type: object

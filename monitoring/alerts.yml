@@ -166,6 +166,12 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} refuses writes that need additional space."
 
+      - alert: PairstoreHeadroomLow
+        expr: max by (job, pair, pool) (pairstore_pool_headroom_low) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Overwrites of compressed volumes in {{ $labels.pool }} have used half of their headroom."
+
       - alert: PairstoreManyVolumesDeleted
         expr: >
           max by (job, pair, pool) (pairstore_pool_deleted_volumes)

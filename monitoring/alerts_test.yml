@@ -314,7 +314,16 @@ tests:
         values: 0x4 1x4
       - series: pairstore_pool_yielding_limits{node="a", pool="p"}
         values: 0x4 2x4
+      - series: pairstore_pool_headroom_low{node="a", pool="p"}
+        values: 0x5 1x3
     alert_rule_test:
+      - {alertname: PairstoreHeadroomLow, eval_time: 5m, exp_alerts: []}
+      - alertname: PairstoreHeadroomLow
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "Overwrites of compressed volumes in p have used half of their headroom."
       - {alertname: PairstorePoolFull, eval_time: 4m, exp_alerts: []}
       - {alertname: PairstoreLimitYielding, eval_time: 4m, exp_alerts: []}
       - alertname: PairstorePoolFull

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "pool/store_cipher.h"
 #include "ha/spare_space_request.h"
 #include "pool/moves/import_suspension.h"
 #include "protocol/disks.pb.h"
@@ -127,6 +128,7 @@ Task<Status> Ownership::open_store() {
           .logger = node_.logger.make_event_logger("disk"),
           .request_checkpoint = [this] { request_checkpoint(); },
           .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
+          .make_cipher = make_cipher_factory(get_pool_key(node_, mailbox_.get_record()).value()),
       });
   return store_->open(mailbox_.get_record().store_root());
 }

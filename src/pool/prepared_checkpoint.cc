@@ -15,6 +15,18 @@ constexpr size_t kMaxPendingReadCount = 64;
 constexpr size_t kMaxUrgentPendingReadCount = 512;
 constexpr size_t kBlocksPerYield = 32;
 
+void add_compressed_volumes(const VolumeCatalog& catalog, std::span<const BlockWrite> writes,
+                            LineageIds& lineage_ids) {
+  VolumeId previous_id = 0;
+  for (const BlockWrite& write : writes) {
+    if (std::exchange(previous_id, write.volume_id) == write.volume_id) continue;
+    const Volume* volume = catalog.find_by_id(write.volume_id);
+    if (volume != nullptr && volume->is_compressed()) {
+      lineage_ids.try_emplace(write.volume_id, volume->lineage_id());
+    }
+  }
+}
+
 }  // namespace
 
 PreparedCheckpoint::PreparedCheckpoint(Clock& clock, const PoolState& state, Store& store,
@@ -45,6 +57,10 @@ PreparedCheckpoint::PreparedCheckpoint(Clock& clock, const PoolState& state, Sto
   end_ = generations[last_index].end;
   batch_.metadata_pages = generations[last_index].metadata.list_parts();
   batch_.feature_level = feature_level;
+  add_compressed_volumes(state.get_catalog(), batch_.writes, batch_.compressed_volumes);
+  for (const CheckpointBatch& later : batch_.later_batches) {
+    add_compressed_volumes(state.get_catalog(), later.writes, batch_.compressed_volumes);
+  }
 }
 
 size_t PreparedCheckpoint::find_first_index() const {

@@ -288,6 +288,12 @@ class Store {
   // max_shared_bytes improves it: the result of count_shared_blocks() since the volume's last copy.
   [[nodiscard]] virtual uint64_t get_volume_private_bytes(
       VolumeId volume_id, std::optional<uint64_t> max_shared_bytes) const = 0;
+  // The same bound after compression.
+  [[nodiscard]] uint64_t get_stored_private_bytes(VolumeId volume_id,
+                                                  std::optional<uint64_t> max_shared_bytes) const {
+    const uint64_t private_bytes = get_volume_private_bytes(volume_id, max_shared_bytes);
+    return private_bytes - std::min(private_bytes, get_family_size(volume_id).get_saved_bytes());
+  }
   // True if later checkpoints may still free the space of deleted or trimmed data.
   [[nodiscard]] virtual bool is_reclaiming() const = 0;
 

@@ -32,6 +32,10 @@ void append_path_note(const Json& pool, Table& notes) {
 
 std::string describe_space(const Json& pool) {
   std::string state = "Full: writes that need additional space fail";
+  if (pool.value("headroom_low", false)) {
+    state += fmt::format(", and overwrites of compressed volumes have {} of headroom left",
+                         format_rounded_size(pool["headroom_bytes"]));
+  }
   if (!pool["full"].get<bool>()) {
     state = fmt::format("Over {}% used or reserved", kNearlyFullPercent);
     if (const Json& days = pool["days_until_full"]; !days.is_null()) {

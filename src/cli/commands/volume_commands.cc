@@ -20,6 +20,7 @@ struct VolumeArguments {
   std::optional<uint64_t> bytes_per_second;
   std::optional<uint64_t> weight;
   std::string new_name;
+  std::string compression;
   Json label_changes;
   ListingArguments listing;
   bool is_shared = false;
@@ -75,6 +76,10 @@ void print_volume_details(const Json& volume) {
   print_volume_table(Json::array({volume}));
   // A manager of release 0.1.0 reports none of these members.
   Table table{{"UUID", volume.value("uuid", "-")}};
+  if (volume.value("compression", "off") != "off") {
+    table.push_back({"COMPRESSION", fmt::format("{} stored in {}", format_rounded_size(volume["logical_bytes"]),
+                                                format_rounded_size(volume["used_bytes"]))});
+  }
   if (volume.contains("labels")) table.push_back({"LABELS", format_labels(volume)});
   for (const Json& group : volume.value("host_groups", Json::array())) {
     table.push_back({"HOST GROUP", group["name"]});
@@ -114,6 +119,7 @@ Status create_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   if (!arguments.controller_name.empty()) body["controller"] = arguments.controller_name;
   if (arguments.is_shared) body["shared"] = true;
   if (arguments.is_reserved) body["reserved"] = true;
+  if (!arguments.compression.empty()) body["compression"] = arguments.compression;
   if (!arguments.beside_name.empty()) body["beside"] = arguments.beside_name;
   return print_volume(api.send_request("POST", "/v1/volumes", body), arguments);
 }
@@ -252,6 +258,8 @@ void add_volume_commands(Command& root) {
                     "Use this volume's pool, so that one snapshot can cover both");
   create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
   create.add_flag("--reserve", arguments->is_reserved, "Guarantee space for its whole size");
+  create.add_option("--compression", arguments->compression,
+                    "auto or off (default: auto, or off with --reserve)");
   reserve.add_flag("--off", arguments->ends_reservation, "End the guarantee");
   list.add_flag("--deleted", arguments->lists_deleted, "List those that can be undeleted instead");
   add_mapping_commands(volume);

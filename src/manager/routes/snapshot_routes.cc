@@ -24,8 +24,9 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
                    {"created", format_unix_seconds(snapshot.info.snapshot_unix_time())},
                    {"size_bytes", snapshot.info.size_bytes()},
                    {"pool", snapshot.pool.get_pool().name}};
-  if (snapshot.info.has_exclusive_bytes())
-    description["exclusive_bytes"] = snapshot.info.exclusive_bytes();
+  if (snapshot.info.has_exclusive_bytes()) {
+    description["exclusive_bytes"] = snapshot.info.exclusive_bytes() - snapshot.info.saved_exclusive_bytes();
+  }
   if (snapshot.info.snapshot_group_size() > 0) {
     description["group_size"] = snapshot.info.snapshot_group_size();
   }

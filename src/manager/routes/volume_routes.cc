@@ -85,14 +85,22 @@ Result<ApiResponse> create_volume(Manager& manager, const ApiRequest& request) {
                             .size_bytes = body.read_count("size_bytes").value_or(0),
                             .is_reserved = body.read_boolean("reserved").value_or(false)};
   const bool is_shared = body.read_boolean("shared").value_or(false);
+  const std::string compression = body.read_string("compression");
   Status status = body.check_keys({"name", "size_bytes"});
   if (status) status = validate_volume_size(placement.size_bytes);
   if (!status) return forward_error(status);
+  if (!compression.empty() && compression != "auto" && compression != "off") {
+    return make_error(ErrorCode::kInvalidArgument, "compression '{}' is neither 'auto' nor 'off'",
+                      compression);
+  }
   proto::Command command;
   command.mutable_create_volume()->set_name(name);
   command.mutable_create_volume()->set_size_bytes(placement.size_bytes);
   command.mutable_create_volume()->set_is_shared(is_shared);
   command.mutable_create_volume()->set_is_reserved(placement.is_reserved);
+  // Compression frees no capacity in a reserved volume.
+  command.mutable_create_volume()->set_is_compressed(compression.empty() ? !placement.is_reserved
+                                                                         : compression == "auto");
   return add_volume(manager, request, name, placement, command);
 }
 

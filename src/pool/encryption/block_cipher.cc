@@ -27,14 +27,20 @@ BlockCipher::BlockCipher(const std::optional<PoolKey>& key) {
   PAIRSTORE_CHECK(gcry_cipher_setkey(cipher, key->data(), sizeof(PoolKey)) == 0);
 }
 
-void BlockCipher::set_tweak(VolumeId lineage_id, uint64_t block_index) {
-  const std::array<uint64_t, 2> tweak{block_index, lineage_id};
+void BlockCipher::set_tweak(const Tweak& tweak) {
   PAIRSTORE_CHECK(gcry_cipher_setiv(cipher_.get(), tweak.data(), sizeof(tweak)) == 0);
 }
 
-void BlockCipher::encrypt_block(ByteSpan plaintext, MutableByteSpan ciphertext) {
+void BlockCipher::encrypt_unit(const Tweak& tweak, ByteSpan plaintext, MutableByteSpan ciphertext) {
+  set_tweak(tweak);
   PAIRSTORE_CHECK(gcry_cipher_encrypt(cipher_.get(), ciphertext.data(), ciphertext.size(),
                                       plaintext.data(), plaintext.size()) == 0);
+}
+
+void BlockCipher::decrypt_unit(const Tweak& tweak, ByteSpan ciphertext, MutableByteSpan plaintext) {
+  set_tweak(tweak);
+  PAIRSTORE_CHECK(gcry_cipher_decrypt(cipher_.get(), plaintext.data(), plaintext.size(),
+                                      ciphertext.data(), ciphertext.size()) == 0);
 }
 
 void BlockCipher::encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan plaintext,
@@ -46,15 +52,15 @@ void BlockCipher::encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan
   while (!plaintext.empty()) {
     const size_t prefix_size = offset % kBlockSize;
     const size_t size = std::min(plaintext.size(), kBlockSize - prefix_size);
-    set_tweak(lineage_id, offset / kBlockSize);
+    const Tweak tweak{offset / kBlockSize, lineage_id};
     if (prefix_size == 0) {
-      encrypt_block(plaintext.first(size), ciphertext.first(size));
+      encrypt_unit(tweak, plaintext.first(size), ciphertext.first(size));
     } else {
       // The cipher starts at the beginning of a data unit, so encrypt a prefix and discard it.
       std::array<std::byte, kBlockSize> buffer{};
       const MutableByteSpan padded = std::span(buffer).first(prefix_size + size);
       copy_into(padded.subspan(prefix_size), plaintext.first(size));
-      encrypt_block(padded, padded);
+      encrypt_unit(tweak, padded, padded);
       copy_into(ciphertext, padded.subspan(prefix_size));
     }
     offset += size;
@@ -73,9 +79,7 @@ void BlockCipher::decrypt_blocks(VolumeId lineage_id, uint64_t first_block,
     for (size_t index = 0; index < kSectorsPerBlock; ++index)
       is_zero[index] = is_zero_sector(get_sector(block, index));
     if (is_zero.all()) continue;
-    set_tweak(lineage_id, block_index);
-    PAIRSTORE_CHECK(gcry_cipher_decrypt(cipher_.get(), block.data(), block.size(), nullptr, 0) ==
-                    0);
+    decrypt_unit({block_index, lineage_id}, block, block);
     for (size_t index = 0; index < kSectorsPerBlock; ++index) {
       if (is_zero[index]) std::memset(get_sector(block, index).data(), 0, kSectorSize);
     }

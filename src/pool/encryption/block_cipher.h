@@ -25,9 +25,13 @@ class BlockCipher {
   // Decrypts whole blocks in place. An all-zero sector was never written, or was zeroed, and stays.
   void decrypt_blocks(VolumeId lineage_id, uint64_t first_block, MutableByteSpan blocks);
 
+  // Convert one data unit of at least 16 bytes, which may be in place. They require a key.
+  using Tweak = std::array<uint64_t, 2>;
+  void encrypt_unit(const Tweak& tweak, ByteSpan plaintext, MutableByteSpan ciphertext);
+  void decrypt_unit(const Tweak& tweak, ByteSpan ciphertext, MutableByteSpan plaintext);
+
  private:
-  void set_tweak(VolumeId lineage_id, uint64_t block_index);
-  void encrypt_block(ByteSpan plaintext, MutableByteSpan ciphertext);
+  void set_tweak(const Tweak& tweak);
 
   // From libgcrypt, whose XTS uses the vector AES instructions, unlike that of OpenSSL 3.0.
   std::shared_ptr<gcry_cipher_handle> cipher_;

@@ -34,6 +34,7 @@ MoveItem make_item(const Volume& volume) {
   item.set_name(volume.name());
   item.set_size_bytes(volume.size_bytes());
   item.set_lineage_id(volume.lineage_id());
+  item.set_is_compressed(volume.is_compressed());
   return item;
 }
 

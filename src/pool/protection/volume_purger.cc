@@ -43,7 +43,7 @@ uint64_t VolumePurger::count_purgeable_bytes() const {
 uint64_t VolumePurger::count_private_bytes() const {
   uint64_t private_bytes = 0;
   for (const VolumeId id : get_deleted_ids()) {
-    private_bytes += pool_.store.get_volume_private_bytes(id, std::nullopt);
+    private_bytes += pool_.store.get_stored_private_bytes(id, std::nullopt);
   }
   return private_bytes;
 }
@@ -64,7 +64,7 @@ bool VolumePurger::try_purge_for_space(uint64_t missing_bytes) {
                                 ? pool_.store.get_volume_used_bytes(id)
                                 : pool_.store.get_volume_private_bytes(id, std::nullopt);
       if (size > 0) volume_ids.push_back(id);
-      selected_bytes += size;
+      selected_bytes += pool_.store.get_family_size(id).estimate_stored_bytes(size);
       if (selected_bytes >= target_bytes) break;
     }
     if (!volume_ids.empty()) return try_purge_early(std::move(volume_ids), "lacks space");

@@ -31,6 +31,7 @@ void add_points(const VolumeCatalog& catalog, const AccessControl& access,
     image.mutable_volume()->set_name(volume.name());
     image.mutable_volume()->set_uuid(volume.uuid());
     image.mutable_volume()->set_size_bytes(snapshot.size_bytes());
+    image.mutable_volume()->set_is_compressed(volume.is_compressed());
     image.mutable_volume()->set_is_shared(access.get_claims().is_shared(volume.id()));
   }
   for (auto& [key, point] : points) {

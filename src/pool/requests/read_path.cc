@@ -225,6 +225,11 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   info.set_size_bytes(volume.size_bytes());
   info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
   if (const auto bytes = space_.find_exclusive_bytes(volume.id())) info.set_exclusive_bytes(*bytes);
+  const CompressedSize family_size = store_.get_family_size(volume.id());
+  info.set_is_compressed(volume.is_compressed());
+  info.set_saved_bytes(info.used_bytes() - family_size.estimate_stored_bytes(info.used_bytes()));
+  info.set_saved_exclusive_bytes(info.exclusive_bytes() -
+                                 family_size.estimate_stored_bytes(info.exclusive_bytes()));
   info.set_is_read_only(is_snapshot_name(volume.name()) ||
                         !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
   if (credential_id == kAdministratorCredentialId) {

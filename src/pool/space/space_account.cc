@@ -19,12 +19,16 @@ constexpr Duration kMaxReclaimWait = std::chrono::seconds(5);
 // A refused reservation can be repeated once the measurement of a large volume has finished.
 constexpr Duration kCandidateMeasurementDuration = std::chrono::hours(1);
 
+// The headroom is at most this part of the capacity. Replaced blocks that the map has yet to free
+// take up to a third of that.
+constexpr uint64_t kHeadroomDivisor = 10;
+
 // An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
 constexpr uint64_t kHoleEntrySize = 64;
 constexpr uint64_t kBytesPerHoleEntry = 64 * kBlockSize;
 
-// The disks have this much space for the block map besides the capacity. The entries of data blocks
-// need less than half of it.
+// The disks have this much space for the block map besides the capacity. The entries of
+// uncompressed blocks need less than half of it.
 uint64_t get_map_allowance(uint64_t capacity_bytes) { return (capacity_bytes / 16) + kMiB; }
 
 // Returns the size of the blocks that a checkpoint writes for the record.
@@ -99,7 +103,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
 uint64_t SpaceAccount::get_hole_entry_bytes(const RecordHeader& header) const {
   // The promise of a reserved volume covers far more than its holes.
   if (header.type != RecordType::kZero || reserved_volume_ids_.contains(header.volume_id)) return 0;
-  uint64_t shared_bytes = store_.get_used_bytes() + state_.get_allocation_bytes();
+  uint64_t shared_bytes = store_.get_used_bytes() + store_.get_saved_bytes() + state_.get_allocation_bytes();
   if (!is_copied_in_journal(header.volume_id)) {
     const uint64_t used_bytes = store_.get_volume_used_bytes(header.volume_id);
     shared_bytes = used_bytes - std::min(used_bytes, store_.get_volume_private_bytes(
@@ -173,10 +177,37 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
       return delay_or_refuse_write({header.volume_id, header.client_id},
                                    std::cmp_less_equal(growth_bytes, balance_bytes));
     }
-    add_discount(header, {.overwrite_bytes = header.allocation_bytes - growth_bytes});
+    Result<AdmissionResult> result =
+        try_admit_overwrites(header, header.allocation_bytes - growth_bytes,
+                             available_bytes - static_cast<int64_t>(growth_bytes));
+    if (result != AdmissionResult::kAdmitted) return result;
   }
   if (promise != nullptr) *promise -= std::min(*promise, growth_bytes);
   return admit_write(header, growth_bytes);
+}
+
+Result<AdmissionResult> SpaceAccount::try_admit_overwrites(const RecordHeader& header,
+                                                           uint64_t overwrite_bytes,
+                                                           int64_t spare_bytes) {
+  Discount discount{.overwrite_bytes = overwrite_bytes};
+  if (overwrite_bytes > 0 && store_.get_family_size(header.volume_id).get_saved_bytes() > 0) {
+    discount.expandable_bytes = overwrite_bytes;
+    const auto has_room = [this](uint64_t expandable_bytes, int64_t balance_bytes) {
+      return std::cmp_less_equal(std::min(expandable_bytes, get_max_expansion_bytes()),
+                                 balance_bytes + get_expansion_limit_bytes());
+    };
+    if (!has_room(total_discount_.expandable_bytes + overwrite_bytes, spare_bytes)) {
+      if (!has_room(overwrite_bytes, std::max(spare_bytes, get_balance_bytes()))) {
+        record_probe("space.headroom_exhausted");
+        return delay_or_refuse_write({header.volume_id, header.client_id}, /*may_fit=*/false);
+      }
+      // Only the journal's records are in the way, and they may not expand at all.
+      request_urgent_checkpoint();
+      return AdmissionResult::kFlowMustWait;
+    }
+  }
+  add_discount(header, discount);
+  return AdmissionResult::kAdmitted;
 }
 
 Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
@@ -275,7 +306,7 @@ void SpaceAccount::update_promises() {
     measured_growth_bytes_.erase(measured_growth_bytes_.begin(),
                                  measured_growth_bytes_.lower_bound({tail_offset, 0}));
   }
-  const uint64_t used_bytes = store_.get_used_bytes();
+  const uint64_t used_bytes = store_.get_used_bytes() + store_.get_saved_bytes();
   const bool has_freed_space = std::exchange(used_bytes_, used_bytes) > used_bytes;
   if (has_freed_space || !store_.is_reclaiming()) reclaim_wait_start_.reset();
   if (has_freed_space && clock_.get_time() < purge_wait_end_) {
@@ -291,13 +322,58 @@ void SpaceAccount::update_promises() {
   for (const auto& [begin_offset, discount] : discounts_) {
     total_discount_.overwrite_bytes += discount.overwrite_bytes;
     total_discount_.reserved_volume_bytes += discount.reserved_volume_bytes;
+    total_discount_.expandable_bytes += discount.expandable_bytes;
   }
   select_measured_volumes();
   volume_promise_bytes_ = 0;
+  covered_expansion_bytes_ = 0;
   for (const VolumeId volume_id : reserved_volume_ids_) {
     const Volume& volume = *catalog.find_by_id(volume_id);
     volume_promise_bytes_ += get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+    covered_expansion_bytes_ += get_covered_expansion_bytes(volume_id);
   }
+}
+
+uint64_t SpaceAccount::get_covered_expansion_bytes(VolumeId volume_id) const {
+  return std::min(
+      store_.get_family_size(volume_id).get_saved_bytes(),
+      store_.get_volume_private_bytes(volume_id, shared_space_.find_shared_bytes(volume_id)));
+}
+
+uint64_t SpaceAccount::get_max_expansion_bytes() const {
+  const uint64_t saved_bytes = store_.get_saved_bytes();
+  return saved_bytes - std::min(saved_bytes, covered_expansion_bytes_);
+}
+
+uint64_t SpaceAccount::get_full_headroom_bytes(uint64_t max_expansion_bytes) const {
+  return std::min(max_expansion_bytes, capacity_bytes_ / kHeadroomDivisor);
+}
+
+// The excess lets overwrites go on in a pool that is slightly overcommitted. Trims have twice as much.
+int64_t SpaceAccount::get_expansion_limit_bytes() const {
+  return static_cast<int64_t>(get_full_headroom_bytes(get_max_expansion_bytes()) +
+                              ((get_allocation_limit(capacity_bytes_) - capacity_bytes_) / 4));
+}
+
+uint64_t SpaceAccount::get_headroom_bytes() const {
+  const uint64_t full_bytes = get_full_headroom_bytes(get_max_expansion_bytes());
+  return full_bytes - std::min<uint64_t>(full_bytes, std::max<int64_t>(-get_balance_bytes(), 0));
+}
+
+bool SpaceAccount::is_headroom_low() const {
+  const uint64_t max_expansion_bytes = get_max_expansion_bytes();
+  return get_headroom_bytes() < get_full_headroom_bytes(max_expansion_bytes) / 2 &&
+         std::cmp_greater(max_expansion_bytes, get_balance_bytes() + get_expansion_limit_bytes());
+}
+
+uint64_t SpaceAccount::get_reservation_cost(const Volume& volume) const {
+  const uint64_t promise_bytes = get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+  const uint64_t expansion_bytes = get_max_expansion_bytes();
+  const uint64_t released_bytes =
+      get_full_headroom_bytes(expansion_bytes) -
+      get_full_headroom_bytes(expansion_bytes -
+                              std::min(expansion_bytes, get_covered_expansion_bytes(volume.id())));
+  return promise_bytes - std::min(promise_bytes, released_bytes);
 }
 
 uint64_t SpaceAccount::get_capacity_bytes() const {
@@ -312,7 +388,7 @@ uint64_t SpaceAccount::get_promised_bytes() const {
 
 std::string SpaceAccount::describe_capacity_limit() const {
   if (excess_map_bytes_ > 0) {
-    return fmt::format("; the map entries of trimmed clones take another {}",
+    return fmt::format("; the map entries of trimmed clones and compressed blocks take another {}",
                        format_size(excess_map_bytes_));
   }
   if (capacity_bytes_ == pool_.capacity_bytes) return "";
@@ -384,7 +460,7 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool
   return make_error(ErrorCode::kNoSpace,
                     "pool {} is full: of {} bytes, {} are used and {} are reserved; trim or delete "
                     "volumes or snapshots{}",
-                    pool_.name, capacity_bytes_, store_.get_used_bytes(), get_promised_bytes(),
+                    pool_.name, capacity_bytes_, store_.get_used_bytes(), get_reserved_bytes(),
                     describe_capacity_limit());
 }
 
@@ -505,6 +581,7 @@ void SpaceAccount::add_discount(const RecordHeader& header, const Discount& disc
   for (Discount* sum : {&discounts_[begin_offset], &total_discount_}) {
     sum->overwrite_bytes += discount.overwrite_bytes;
     sum->reserved_volume_bytes += discount.reserved_volume_bytes;
+    sum->expandable_bytes += discount.expandable_bytes;
   }
   if (header.type != RecordType::kWrite || discount.overwrite_bytes == 0 ||
       !may_journal_free_space(UINT64_MAX)) {
@@ -586,7 +663,7 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
   if (command.set_volume_limits().limits().is_reserved()) {
     const Volume* volume = catalog.find_by_name(command.set_volume_limits().name());
     if (volume == nullptr || is_reserved(volume)) return std::nullopt;
-    return get_allocated_size(volume->size_bytes()) - get_reusable_bytes(*volume);
+    return get_reservation_cost(*volume);
   }
   if (command.has_resize_volume()) {
     const Volume* volume = catalog.find_by_name(command.resize_volume().name());
@@ -597,7 +674,7 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
     if (!is_reserved(volume) || command.protection().undelete_volume().ends_reservation()) {
       return std::nullopt;
     }
-    return get_allocated_size(volume->size_bytes()) - get_reusable_bytes(*volume);
+    return get_reservation_cost(*volume);
   }
   if (command.has_restore_snapshot()) return find_promise_of_restore(command.restore_snapshot());
   if (command.move().has_reserve_space()) {
@@ -661,13 +738,13 @@ bool SpaceAccount::is_copied_in_journal(VolumeId volume_id) const {
 uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
   if (is_copied_in_journal(volume.id())) return 0;
   return std::min(
-      store_.get_volume_private_bytes(volume.id(), shared_space_.find_shared_bytes(volume.id())),
+      store_.get_stored_private_bytes(volume.id(), shared_space_.find_shared_bytes(volume.id())),
       get_allocated_size(volume.size_bytes()));
 }
 
 int64_t SpaceAccount::get_balance_bytes() const {
   return static_cast<int64_t>(capacity_bytes_ - store_.get_used_bytes() - excess_map_bytes_ -
-                              get_promised_bytes());
+                              get_promised_bytes() - get_full_headroom_bytes(get_max_expansion_bytes()));
 }
 
 bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {

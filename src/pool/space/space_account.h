@@ -20,8 +20,13 @@ namespace pairstore {
 // kNoSpace, and never affects a reserved volume or a request that needs no additional space. The
 // second only delays, and ensures that every acknowledged write can be checkpointed.
 //
+// A record counts with its full size, and compression reduces "used" at its checkpoint. So an
+// overwrite of a compressed block can take more than it frees. The first invariant keeps headroom for
+// such expansion, and refuses these overwrites only once they have used that up. A promise covers
+// the expansion of its volume.
+//
 // The pages of the block map count as used beyond an allowance, which only the holes of trimmed
-// copies can exceed.
+// copies and highly compressed blocks can exceed.
 //
 // A request that may lack space waits, with only its own flow, for the checkpoint of the records
 // before it. Meanwhile the growth of every write is measured, so that the answer is final then.
@@ -61,8 +66,14 @@ class SpaceAccount {
   [[nodiscard]] uint64_t get_capacity_bytes() const;
   // Returns a suffix for a message, which is empty unless the disks or the map limit the capacity.
   [[nodiscard]] std::string describe_capacity_limit() const;
-  // As of the last checkpoint.
-  [[nodiscard]] uint64_t get_promised_bytes() const;
+  // As of the last checkpoint: the promises and the headroom.
+  [[nodiscard]] uint64_t get_reserved_bytes() const {
+    return get_promised_bytes() + get_headroom_bytes();
+  }
+  // Returns what is left of the headroom.
+  [[nodiscard]] uint64_t get_headroom_bytes() const;
+  // True if less than half of it is left, and expansion can take more than that.
+  [[nodiscard]] bool is_headroom_low() const;
   [[nodiscard]] uint64_t get_free_bytes() const;
   // See VolumePurger.
   [[nodiscard]] uint64_t count_purgeable_bytes() const { return purger_.count_purgeable_bytes(); }
@@ -73,10 +84,15 @@ class SpaceAccount {
   struct Discount {
     uint64_t overwrite_bytes = 0;
     uint64_t reserved_volume_bytes = 0;  // Covered by the promise, unless a command changes that.
+    uint64_t expandable_bytes = 0;  // The part of overwrite_bytes that may replace compressed blocks.
   };
 
   // Like try_allocate(), for the record's data blocks.
   Result<AdmissionResult> try_allocate_blocks(RecordHeader& header);
+  // For a record whose growth fits, and leaves spare_bytes, which is negative in a full pool. Admits
+  // its overwrites if the headroom holds their expansion.
+  Result<AdmissionResult> try_admit_overwrites(const RecordHeader& header, uint64_t overwrite_bytes,
+                                               int64_t spare_bytes);
   // Returns an upper bound of the map entries that hide the shared blocks of a zeroed range.
   [[nodiscard]] uint64_t get_hole_entry_bytes(const RecordHeader& header) const;
   void update_map_space();
@@ -118,6 +134,16 @@ class SpaceAccount {
   [[nodiscard]] bool is_copied_in_journal(VolumeId volume_id) const;
   // Returns a lower bound of the volume's space that a write reuses.
   [[nodiscard]] uint64_t get_reusable_bytes(const Volume& volume) const;
+  [[nodiscard]] uint64_t get_promised_bytes() const;
+  // Returns how much overwrites can add to the used bytes, other than what promises cover.
+  [[nodiscard]] uint64_t get_max_expansion_bytes() const;
+  // Returns the part of the pool's saved bytes that a promise for the volume covers.
+  [[nodiscard]] uint64_t get_covered_expansion_bytes(VolumeId volume_id) const;
+  [[nodiscard]] uint64_t get_full_headroom_bytes(uint64_t max_expansion_bytes) const;
+  // Returns how far expansion may take the balance below zero.
+  [[nodiscard]] int64_t get_expansion_limit_bytes() const;
+  // Returns by how much a reservation of the volume reduces the balance.
+  [[nodiscard]] uint64_t get_reservation_cost(const Volume& volume) const;
   // Negative if the pool is overcommitted. Ignores the journal.
   [[nodiscard]] int64_t get_balance_bytes() const;
   // True if a record that starts before end_offset may free space at its checkpoint.
@@ -148,6 +174,7 @@ class SpaceAccount {
   // Volumes whose reservation has lacked space, and until when their sharing is measured.
   std::map<VolumeId, TimePoint> reservation_candidates_;
   uint64_t volume_promise_bytes_ = 0;
+  uint64_t covered_expansion_bytes_ = 0;  // Of the reserved volumes.
   // The unused bytes, by move ID. Unlike Import.reserved_bytes, no measured overwrite lowers them.
   std::map<uint64_t, uint64_t> import_promises_;
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
@@ -167,7 +194,7 @@ class SpaceAccount {
   std::optional<TimePoint> reclaim_wait_start_;
   // Until when a request waits for the space of the last purge, unless more of it is freed.
   TimePoint purge_wait_end_ = TimePoint::min();
-  uint64_t used_bytes_ = 0;  // As of the last update_promises().
+  uint64_t used_bytes_ = 0;  // Before compression, as of the last update_promises().
   uint64_t refused_write_count_ = 0;
 };
 

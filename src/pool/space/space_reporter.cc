@@ -23,7 +23,10 @@ SpaceReporter::SpaceReporter(Dependencies dependencies)
 proto::PoolSpace SpaceReporter::describe_space() const {
   proto::PoolSpace space;
   space.set_usable_capacity_bytes(dependencies_.account.get_capacity_bytes());
-  space.set_reserved_bytes(dependencies_.account.get_promised_bytes());
+  space.set_reserved_bytes(dependencies_.account.get_reserved_bytes());
+  space.set_saved_bytes(dependencies_.store.get_saved_bytes());
+  space.set_headroom_bytes(dependencies_.account.get_headroom_bytes());
+  space.set_is_headroom_low(dependencies_.account.is_headroom_low());
   space.set_is_full(is_full_ || has_become_full());
   if (const auto days = space.is_full() ? 0.0 : estimate_days_until_full())
     space.set_days_until_full(*days);
@@ -40,6 +43,7 @@ std::optional<uint64_t> SpaceReporter::find_exclusive_bytes(VolumeId volume_id) 
 
 void SpaceReporter::handle_tick() {
   update_full_state();
+  update_headroom_state();
   const TimePoint now = dependencies_.clock.get_time();
   if (now - samples_.back().time >= kGrowthSampleInterval) {
     samples_.push_back({now, count_available_bytes()});
@@ -63,8 +67,9 @@ uint64_t SpaceReporter::count_deleted_bytes() const {
   uint64_t deleted_bytes = 0;
   for (const VolumeId id :
        dependencies_.state.get_catalog().get_protection_index().get_deleted_ids()) {
-    deleted_bytes += std::max(find_exclusive_bytes(id).value_or(0),
-                              dependencies_.store.get_volume_private_bytes(id, std::nullopt));
+    deleted_bytes += dependencies_.store.get_family_size(id).estimate_stored_bytes(
+        std::max(find_exclusive_bytes(id).value_or(0),
+                 dependencies_.store.get_volume_private_bytes(id, std::nullopt)));
   }
   return deleted_bytes;
 }
@@ -83,13 +88,24 @@ void SpaceReporter::update_full_state() {
     dependencies_.logger.log_error(
         "the pool is full and refuses writes that need additional space: of {} bytes, {} are used "
         "and {} are reserved; trim or delete volumes, or see 'pairstore snapshot list'{}",
-        capacity_bytes, dependencies_.store.get_used_bytes(), account.get_promised_bytes(),
+        capacity_bytes, dependencies_.store.get_used_bytes(), account.get_reserved_bytes(),
         account.describe_capacity_limit());
   } else if (is_full_ && !is_full_now && free_bytes >= capacity_bytes / kRecoveryDivisor) {
     is_full_ = false;
     dependencies_.logger.log_info("the pool is no longer full: {} of {} bytes are free", free_bytes,
                                   capacity_bytes);
   }
+}
+
+void SpaceReporter::update_headroom_state() {
+  const SpaceAccount& account = dependencies_.account;
+  if (account.is_headroom_low() && !std::exchange(has_reported_headroom_, true)) {
+    dependencies_.logger.log_error(
+        "overwrites that compress worse than the data they replace have left {} bytes of headroom, "
+        "and compressed volumes get ENOSPC when that ends; free space, or add disks",
+        account.get_headroom_bytes());
+  }
+  has_reported_headroom_ &= is_full_;
 }
 
 // Extrapolates the change of the free space since the oldest sample.
@@ -114,8 +130,10 @@ Task<> SpaceReporter::measure_exclusive_space() {
     for (const auto& [volume_id, count] : part.block_counts) {
       block_counts[volume_id] += count;
       const Volume* volume = dependencies_.state.get_catalog().find_by_id(volume_id);
-      if (volume != nullptr && is_snapshot_name(volume->name()))
-        snapshot_bytes += count * kBlockSize;
+      if (volume != nullptr && is_snapshot_name(volume->name())) {
+        snapshot_bytes +=
+            dependencies_.store.get_family_size(volume_id).estimate_stored_bytes(count * kBlockSize);
+      }
     }
     position = part.next_position;
   }

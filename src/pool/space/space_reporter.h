@@ -41,11 +41,13 @@ class SpaceReporter {
   // The free space, and what the pool frees by itself before it refuses a write.
   [[nodiscard]] uint64_t count_available_bytes() const;
   void update_full_state();
+  void update_headroom_state();
   [[nodiscard]] std::optional<double> estimate_days_until_full() const;
   Task<> measure_exclusive_space();
 
   Dependencies dependencies_;
   bool is_full_ = false;
+  bool has_reported_headroom_ = false;  // Since the pool has become full.
   uint64_t seen_refusal_count_ = 0;
 
   std::optional<absl::flat_hash_map<VolumeId, uint64_t>> exclusive_block_counts_;

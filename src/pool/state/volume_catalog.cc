@@ -252,6 +252,7 @@ Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command)
   if (!status) return status;
   Volume& volume = add_volume(command.name(), Volume());
   volume.set_size_bytes(command.size_bytes());
+  volume.set_is_compressed(command.is_compressed() && has_pool_time());
   if (command.is_reserved()) volume.mutable_limits()->set_is_reserved(true);
   assign_origin(volume, nullptr);
   return {};
@@ -370,6 +371,7 @@ VolumeOperation VolumeCatalog::replace_contents(VolumeId volume_id, VolumeId sna
   leave_lineage(volume.lineage_id());
   ++lineage_sizes_[snapshot.lineage_id()];
   volume.set_lineage_id(snapshot.lineage_id());
+  volume.set_is_compressed(snapshot.is_compressed());
   volume.set_size_bytes(std::max(volume.size_bytes(), snapshot.size_bytes()));
   if (has_lifetime()) replace_content_id(volume);
   return {.target_id = volume_id, .source_id = snapshot_id};
@@ -463,10 +465,11 @@ Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
   return check_count_limit(hidden_count + new_volume_count, kMaxVolumeCount, last_volume_id_);
 }
 
-VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes) {
+VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes, bool is_compressed) {
   Volume& volume =
       add_volume("", source_id == 0 ? Volume::default_instance() : *volumes_by_id_.at(source_id));
   volume.set_size_bytes(size_bytes);
+  if (source_id == 0) volume.set_is_compressed(is_compressed && has_pool_time());
   return {.target_id = volume.id(), .source_id = source_id};
 }
 
@@ -476,6 +479,7 @@ void VolumeCatalog::publish_hidden_volume(VolumeId volume_id, Volume attributes)
   attributes.set_id(volume_id);
   attributes.set_size_bytes(hidden.size_bytes());
   attributes.set_lineage_id(hidden.lineage_id());
+  attributes.set_is_compressed(hidden.is_compressed());
   if (attributes.uuid().empty()) attributes.set_uuid(hidden.uuid());
   insert_volume(attributes);
 }
@@ -586,6 +590,7 @@ Volume& VolumeCatalog::add_volume(const std::string& name, const Volume& source)
   volume.set_name(name);
   volume.set_size_bytes(source.size_bytes());
   volume.set_lineage_id(source.lineage_id() == 0 ? volume.id() : source.lineage_id());
+  volume.set_is_compressed(source.is_compressed());
   return insert_volume(volume);
 }
 

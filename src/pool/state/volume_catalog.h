@@ -178,7 +178,8 @@ class VolumeCatalog {
   // Ignores the named volumes, so that volumes can leave a pool that has its limit of them.
   [[nodiscard]] Status check_hidden_volume_count(size_t new_volume_count) const;
   // The new volume is a clone of source_id, or empty if that is 0.
-  VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes);
+  // A copy ignores is_compressed.
+  VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes, bool is_compressed = false);
   // Takes everything from attributes except the ID, the size, the lineage and an absent UUID.
   // Requires a free name.
   void publish_hidden_volume(VolumeId volume_id, Volume attributes);

@@ -165,8 +165,15 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   const proto::PoolSpace& space = status.space();
   metrics.add_gauge("pool_capacity_bytes", "Usable capacity.",
                     get_usable_capacity_bytes(space, pool.get_pool().capacity_bytes));
-  metrics.add_gauge("pool_reserved_bytes", "Unused space of reserved volumes and incoming moves.",
+  metrics.add_gauge("pool_logical_bytes", "Stored data before compression.",
+                    status.used_bytes() + space.saved_bytes());
+  metrics.add_gauge("pool_reserved_bytes",
+                    "Unused space of reserved volumes and incoming moves, and the headroom.",
                     space.reserved_bytes());
+  metrics.add_gauge("pool_headroom_bytes", "Space that is left for overwrites of compressed blocks.",
+                    space.headroom_bytes());
+  metrics.add_gauge("pool_headroom_low", "1 if overwrites have taken half of the headroom.",
+                    space.is_headroom_low());
   metrics.add_gauge("pool_provisioned_bytes", "Total size of the volumes.",
                     static_cast<double>(status.provisioned_sector_count()) * kSectorSize);
   metrics.add_gauge("pool_snapshot_bytes", "Space that only one snapshot holds.",
