@@ -40,8 +40,9 @@ run_simulator() {
 # Runs the fixed seeds, which must reach the rare branches.
 run_fixed_seeds() {
   local output_path=build/simulator/fixed-seeds.log
-  # The second range has local logs.
-  { run_simulator 0 2000 --probes && run_simulator 2000000 500 --probes; } | tee "$output_path" |
+  # The second range has local logs, and the third compressed volumes.
+  { run_simulator 0 2000 --probes && run_simulator 2000000 500 --probes &&
+    run_simulator 4000000 200 --probes; } | tee "$output_path" |
     sed -E '/^ +[0-9]+ [a-z0-9_.]+$/d' || return
   if grep -vxFf <(awk 'NF == 2 { print $2 }' "$output_path") tests/simulation/required_probes.txt; then
     echo "FAILED: no seed reached the probes above" >&2

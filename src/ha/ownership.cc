@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "pool/store_cipher.h"
 #include "ha/spare_space_request.h"
 #include "pool/moves/import_suspension.h"
+#include "pool/store_cipher.h"
 #include "protocol/disks.pb.h"
 #include "store/stripes/array_state.h"
 

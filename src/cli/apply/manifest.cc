@@ -30,6 +30,11 @@ Result<std::string> parse_optional_name(std::string_view text) {
   return text.empty() ? std::string() : parse_manifest_name(text);
 }
 
+Result<std::string> parse_compression_mode(std::string_view text) {
+  if (text == "auto" || text == "off") return std::string(text);
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is neither 'auto' nor 'off'", text);
+}
+
 Result<uint64_t> parse_manifest_seconds(std::string_view text) {
   constexpr std::chrono::seconds kSecond(1);
   const Result<Duration> duration = parse_duration(text);
@@ -121,6 +126,7 @@ void read_manifest_volume(TableReader& table, Json& volume) {
   copy_member(table, "controller", parse_manifest_name, volume);
   copy_member(table, "shared", parse_manifest_flag, volume);
   copy_member(table, "reserved", parse_manifest_flag, volume);
+  copy_member(table, "compression", parse_compression_mode, volume);
   Json limits = Json::object();
   copy_member(table, "iops", parse_limit_value<parse_count>, limits);
   copy_member(table, "bandwidth", parse_limit_value<parse_bandwidth>, limits, "bytes_per_second");

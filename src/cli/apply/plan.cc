@@ -174,8 +174,9 @@ class Planner {
 
   void plan_creation(const Json& volume) {
     const std::string name = volume["name"];
-    Json body = select_changes(volume, Json::object(),
-                               {"name", "size_bytes", "controller", "shared", "reserved", "compression"});
+    Json body =
+        select_changes(volume, Json::object(),
+                       {"name", "size_bytes", "controller", "shared", "reserved", "compression"});
     const std::string representative = find_representative(name);
     if (const auto [anchor, is_first] = anchors_.try_emplace(representative, name); !is_first) {
       body["beside"] = anchor->second;

@@ -28,9 +28,38 @@ uint64_t load_word(ByteSpan data, size_t index) {
   return word;
 }
 
+void fill_compressible_sector(const SectorLabel& label, uint32_t redundancy, MutableByteSpan data) {
+  constexpr uint64_t kConstantWord = 0x6f74732072696170;
+  const uint64_t seed = hash_label(label) ^ redundancy;
+  FastRandom stream(seed);
+  store_word(data, 0, seed);
+  store_word(data, 1, stream.generate_word() ^ label.volume_key);
+  store_word(data, 2, stream.generate_word() ^ label.sector);
+  store_word(data, 3, stream.generate_word() ^ label.value);
+  for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
+    store_word(data, index, kConstantWord);
+  }
+  const uint32_t field_count = kMaxRedundancy - redundancy;
+  for (uint32_t field = 0; field < field_count; ++field) {
+    store_word(data, kHeaderWordCount + (field * kMaxRedundancy / field_count),
+               kConstantWord ^ (stream.generate_word() >> 32U));
+  }
+}
+
+bool is_compressible_sector(const SectorLabel& label, uint64_t redundancy, ByteSpan data) {
+  if (redundancy > kMaxRedundancy) return false;
+  std::array<std::byte, kSectorSize> expected;
+  fill_compressible_sector(label, redundancy, expected);
+  return std::memcmp(data.data(), expected.data(), kSectorSize) == 0;
+}
+
 }  // namespace
 
-void fill_sectors(SectorLabel first_label, MutableByteSpan data) {
+void fill_sectors(SectorLabel first_label, MutableByteSpan data, uint32_t redundancy) {
+  for (; redundancy != 0 && !data.empty(); ++first_label.sector) {
+    fill_compressible_sector(first_label, redundancy, data);
+    data = data.subspan(kSectorSize);
+  }
   for (SectorLabel label = first_label; !data.empty(); ++label.sector) {
     const uint64_t seed = hash_label(label);
     FastRandom stream(seed);
@@ -52,7 +81,10 @@ std::optional<SectorLabel> decode_sector(ByteSpan sector_data) {
   const SectorLabel label{.volume_key = stream.generate_word() ^ load_word(sector_data, 1),
                           .sector = stream.generate_word() ^ load_word(sector_data, 2),
                           .value = stream.generate_word() ^ load_word(sector_data, 3)};
-  if (seed != hash_label(label)) return std::nullopt;
+  if (const uint64_t redundancy = seed ^ hash_label(label); redundancy != 0) {
+    return is_compressible_sector(label, redundancy, sector_data) ? std::optional(label)
+                                                                  : std::nullopt;
+  }
   uint64_t difference = 0;
 #pragma GCC unroll 6
   for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {

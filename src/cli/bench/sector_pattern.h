@@ -1,7 +1,9 @@
-// Self-describing, incompressible sector contents.
+// Self-describing sector contents, which are incompressible by default.
 //
 // A sector is 64 words. Word 0 is a hash of the pattern's version and of the label, and seeds the
 // pseudorandom stream that fills the other words. The label is XORed into words 1 to 3.
+// A compressible sector has its redundancy XORed into word 0. Its later words are constant, except
+// that the fewer of them have a pseudorandom half, the higher the redundancy is.
 #pragma once
 
 #include <cstdint>
@@ -19,8 +21,11 @@ struct SectorLabel {
   bool operator==(const SectorLabel&) const = default;
 };
 
-// Fills data, a whole number of sectors, with first_label and the following sector numbers.
-void fill_sectors(SectorLabel first_label, MutableByteSpan data);
+inline constexpr uint32_t kMaxRedundancy = 60;
+
+// Fills data, a whole number of sectors, with first_label and the following sector numbers. From a
+// redundancy of 1 to kMaxRedundancy, LZ4 compresses a block 1.1 to 12 times.
+void fill_sectors(SectorLabel first_label, MutableByteSpan data, uint32_t redundancy = 0);
 
 // Returns nullopt unless every byte of sector_data is as fill_sectors() wrote it.
 std::optional<SectorLabel> decode_sector(ByteSpan sector_data);

@@ -77,8 +77,9 @@ void print_volume_details(const Json& volume) {
   // A manager of release 0.1.0 reports none of these members.
   Table table{{"UUID", volume.value("uuid", "-")}};
   if (volume.value("compression", "off") != "off") {
-    table.push_back({"COMPRESSION", fmt::format("{} stored in {}", format_rounded_size(volume["logical_bytes"]),
-                                                format_rounded_size(volume["used_bytes"]))});
+    table.push_back(
+        {"COMPRESSION", fmt::format("{} stored in {}", format_rounded_size(volume["logical_bytes"]),
+                                    format_rounded_size(volume["used_bytes"]))});
   }
   if (volume.contains("labels")) table.push_back({"LABELS", format_labels(volume)});
   for (const Json& group : volume.value("host_groups", Json::array())) {

@@ -25,7 +25,8 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
                    {"size_bytes", snapshot.info.size_bytes()},
                    {"pool", snapshot.pool.get_pool().name}};
   if (snapshot.info.has_exclusive_bytes()) {
-    description["exclusive_bytes"] = snapshot.info.exclusive_bytes() - snapshot.info.saved_exclusive_bytes();
+    description["exclusive_bytes"] =
+        snapshot.info.exclusive_bytes() - snapshot.info.saved_exclusive_bytes();
   }
   if (snapshot.info.snapshot_group_size() > 0) {
     description["group_size"] = snapshot.info.snapshot_group_size();

@@ -321,7 +321,8 @@ ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& im
   }
   if (const Status status = catalog_.check_new_hidden_volume(base_id); !status)
     return forward_error(status);
-  const VolumeOperation operation = catalog_.add_hidden_volume(base_id, image.item().size_bytes(), image.item().is_compressed());
+  const VolumeOperation operation =
+      catalog_.add_hidden_volume(base_id, image.item().size_bytes(), image.item().is_compressed());
   MoveImage& added = *move.add_images() = image;
   added.set_volume_id(operation.target_id);
   added.clear_is_withheld();

@@ -139,7 +139,8 @@ ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
   const State::Point* base = find_point(state, command.base_point_id());
   for (const proto::ReplicatedVolume& volume : command.volumes()) {
     const VolumeId base_id = volume.has_base() ? find_image(base, volume)->id() : 0;
-    const VolumeOperation creation = catalog_.add_hidden_volume(base_id, volume.size_bytes(), volume.is_compressed());
+    const VolumeOperation creation =
+        catalog_.add_hidden_volume(base_id, volume.size_bytes(), volume.is_compressed());
     if (base_id != 0) operations.push_back(creation);
     *staging.mutable_volume() = volume;
     catalog_.update_protection(creation.target_id, [&staging](proto::VolumeProtection& protection) {

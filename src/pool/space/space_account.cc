@@ -103,7 +103,8 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
 uint64_t SpaceAccount::get_hole_entry_bytes(const RecordHeader& header) const {
   // The promise of a reserved volume covers far more than its holes.
   if (header.type != RecordType::kZero || reserved_volume_ids_.contains(header.volume_id)) return 0;
-  uint64_t shared_bytes = store_.get_used_bytes() + store_.get_saved_bytes() + state_.get_allocation_bytes();
+  uint64_t shared_bytes =
+      store_.get_used_bytes() + store_.get_saved_bytes() + state_.get_allocation_bytes();
   if (!is_copied_in_journal(header.volume_id)) {
     const uint64_t used_bytes = store_.get_volume_used_bytes(header.volume_id);
     shared_bytes = used_bytes - std::min(used_bytes, store_.get_volume_private_bytes(
@@ -349,7 +350,8 @@ uint64_t SpaceAccount::get_full_headroom_bytes(uint64_t max_expansion_bytes) con
   return std::min(max_expansion_bytes, capacity_bytes_ / kHeadroomDivisor);
 }
 
-// The excess lets overwrites go on in a pool that is slightly overcommitted. Trims have twice as much.
+// The excess lets overwrites go on in a pool that is slightly overcommitted. Trims have twice as
+// much.
 int64_t SpaceAccount::get_expansion_limit_bytes() const {
   return static_cast<int64_t>(get_full_headroom_bytes(get_max_expansion_bytes()) +
                               ((get_allocation_limit(capacity_bytes_) - capacity_bytes_) / 4));
@@ -367,7 +369,8 @@ bool SpaceAccount::is_headroom_low() const {
 }
 
 uint64_t SpaceAccount::get_reservation_cost(const Volume& volume) const {
-  const uint64_t promise_bytes = get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+  const uint64_t promise_bytes =
+      get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
   const uint64_t expansion_bytes = get_max_expansion_bytes();
   const uint64_t released_bytes =
       get_full_headroom_bytes(expansion_bytes) -
@@ -744,7 +747,8 @@ uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
 
 int64_t SpaceAccount::get_balance_bytes() const {
   return static_cast<int64_t>(capacity_bytes_ - store_.get_used_bytes() - excess_map_bytes_ -
-                              get_promised_bytes() - get_full_headroom_bytes(get_max_expansion_bytes()));
+                              get_promised_bytes() -
+                              get_full_headroom_bytes(get_max_expansion_bytes()));
 }
 
 bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {

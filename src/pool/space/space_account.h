@@ -21,9 +21,9 @@ namespace pairstore {
 // second only delays, and ensures that every acknowledged write can be checkpointed.
 //
 // A record counts with its full size, and compression reduces "used" at its checkpoint. So an
-// overwrite of a compressed block can take more than it frees. The first invariant keeps headroom for
-// such expansion, and refuses these overwrites only once they have used that up. A promise covers
-// the expansion of its volume.
+// overwrite of a compressed block can take more than it frees. The first invariant keeps headroom
+// for such expansion, and refuses these overwrites only once they have used that up. A promise
+// covers the expansion of its volume.
 //
 // The pages of the block map count as used beyond an allowance, which only the holes of trimmed
 // copies and highly compressed blocks can exceed.
@@ -84,13 +84,14 @@ class SpaceAccount {
   struct Discount {
     uint64_t overwrite_bytes = 0;
     uint64_t reserved_volume_bytes = 0;  // Covered by the promise, unless a command changes that.
-    uint64_t expandable_bytes = 0;  // The part of overwrite_bytes that may replace compressed blocks.
+    uint64_t expandable_bytes =
+        0;  // The part of overwrite_bytes that may replace compressed blocks.
   };
 
   // Like try_allocate(), for the record's data blocks.
   Result<AdmissionResult> try_allocate_blocks(RecordHeader& header);
-  // For a record whose growth fits, and leaves spare_bytes, which is negative in a full pool. Admits
-  // its overwrites if the headroom holds their expansion.
+  // For a record whose growth fits, and leaves spare_bytes, which is negative in a full pool.
+  // Admits its overwrites if the headroom holds their expansion.
   Result<AdmissionResult> try_admit_overwrites(const RecordHeader& header, uint64_t overwrite_bytes,
                                                int64_t spare_bytes);
   // Returns an upper bound of the map entries that hide the shared blocks of a zeroed range.

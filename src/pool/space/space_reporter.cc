@@ -131,8 +131,8 @@ Task<> SpaceReporter::measure_exclusive_space() {
       block_counts[volume_id] += count;
       const Volume* volume = dependencies_.state.get_catalog().find_by_id(volume_id);
       if (volume != nullptr && is_snapshot_name(volume->name())) {
-        snapshot_bytes +=
-            dependencies_.store.get_family_size(volume_id).estimate_stored_bytes(count * kBlockSize);
+        snapshot_bytes += dependencies_.store.get_family_size(volume_id).estimate_stored_bytes(
+            count * kBlockSize);
       }
     }
     position = part.next_position;

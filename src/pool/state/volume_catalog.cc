@@ -465,7 +465,8 @@ Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
   return check_count_limit(hidden_count + new_volume_count, kMaxVolumeCount, last_volume_id_);
 }
 
-VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes, bool is_compressed) {
+VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes,
+                                                 bool is_compressed) {
   Volume& volume =
       add_volume("", source_id == 0 ? Volume::default_instance() : *volumes_by_id_.at(source_id));
   volume.set_size_bytes(size_bytes);

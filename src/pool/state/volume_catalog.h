@@ -179,7 +179,8 @@ class VolumeCatalog {
   [[nodiscard]] Status check_hidden_volume_count(size_t new_volume_count) const;
   // The new volume is a clone of source_id, or empty if that is 0.
   // A copy ignores is_compressed.
-  VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes, bool is_compressed = false);
+  VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes,
+                                    bool is_compressed = false);
   // Takes everything from attributes except the ID, the size, the lineage and an absent UUID.
   // Requires a free name.
   void publish_hidden_volume(VolumeId volume_id, Volume attributes);

@@ -83,7 +83,8 @@ void BlockReader::read_whole_blocks(const ReadView& view, const StoreRead& read,
     if (get_needed_sectors(read, index) == 0) continue;
     if (pointer.address == 0) {
       std::memset(block, 0, kBlockSize);
-    } else if (is_stored_block(pointer) && !is_fragment(pointer) && !cache_.try_copy_block(pointer, block)) {
+    } else if (is_stored_block(pointer) && !is_fragment(pointer) &&
+               !cache_.try_copy_block(pointer, block)) {
       blocks.push_back({pointer, block});
     }
   }
@@ -97,7 +98,12 @@ void BlockReader::read_whole_blocks(const ReadView& view, const StoreRead& read,
     return;
   }
   DiskRead& disk_read = disk_reads_.acquire_slot();
-  disk_read = {&view, read.range, std::move(blocks), whole_block_count, std::move(fragments), std::move(on_complete)};
+  disk_read = {&view,
+               read.range,
+               std::move(blocks),
+               whole_block_count,
+               std::move(fragments),
+               std::move(on_complete)};
   if (disk_read.blocks.empty()) {
     finish_disk_read(disk_read, {});
     return;

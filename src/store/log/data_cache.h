@@ -39,8 +39,7 @@ class DataCache {
     const uint64_t key = address + mix_bits(variant);
     const uint32_t fingerprint = mix_bits(~key) | 1U;
     // The blocks of a database page usually share a cache line.
-    const uint64_t index =
-        key + (mix_bits(key / kMissesPerCacheLine) * kMissesPerCacheLine);
+    const uint64_t index = key + (mix_bits(key / kMissesPerCacheLine) * kMissesPerCacheLine);
     std::atomic<uint32_t>& recent = recent_misses_[index & (recent_misses_.size() - 1)];
     if (recent.load(std::memory_order_relaxed) != fingerprint) {
       recent.store(fingerprint, std::memory_order_relaxed);

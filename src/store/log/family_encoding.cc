@@ -94,8 +94,8 @@ FamilyMessage encode_family_attributes(const VolumeFamily& family) {
   FamilyMessage message;
   if (const auto used_blocks = family.get_used_blocks()) message.set_used_blocks(*used_blocks);
   if (const auto located_bytes = family.get_located_bytes()) {
- message.set_located_bytes(*located_bytes);
- }
+    message.set_located_bytes(*located_bytes);
+  }
   message.set_needs_recount(family.needs_recount());
   if (const std::optional<Sweep>& sweep = family.get_sweep()) {
     message.mutable_sweep()->set_next_chunk(sweep->next_chunk);

@@ -55,7 +55,7 @@ Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
   for (const SegmentId segment_id : exceptions.discarded_ids) {
     if (exceptions.mapped_blocks.contains(segment_id)) continue;
     candidates.emplace_back(count_live_entries(pages.get_log().get_segments().at(segment_id)),
- segment_id);
+                            segment_id);
   }
   std::ranges::sort(candidates);
   uint64_t block_count = 0;

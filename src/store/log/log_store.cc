@@ -71,7 +71,8 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
                     },
                 .on_recovery = [this] { retry_unreadable_data(); }}),
       reader_(environment_.runtime, pages_, caches_->data,
-              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_), environment_.make_cipher) {}
+              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_),
+              environment_.make_cipher) {}
 
 StoreEnvironment& LogStore::connect_environment() {
   environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
@@ -331,7 +332,8 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
   const Checkpoint& latest = get_latest_checkpoint();
   const uint64_t limit_blocks =
       get_allocation_limit(environment_.pool.get_pool().capacity_bytes) / kBlockSize;
-  const uint64_t admissible_blocks = limit_blocks - std::min(limit_blocks, latest.map.get_used_bytes() / kBlockSize);
+  const uint64_t admissible_blocks =
+      limit_blocks - std::min(limit_blocks, latest.map.get_used_bytes() / kBlockSize);
   size_t write_count = batch.writes.size();
   for (const CheckpointBatch& later : batch.later_batches) write_count += later.writes.size();
   const uint64_t blob_blocks =
@@ -469,7 +471,8 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
                                                        const SpacePlan& plan) {
   const uint64_t capacity_blocks =
       (std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) +
-       get_latest_map().saved_bytes) / kBlockSize;
+       get_latest_map().saved_bytes) /
+      kBlockSize;
   const LineageIds no_volumes;
   BlockMapWriter writer(
       pages_, get_latest_map(),

@@ -55,7 +55,9 @@ uint64_t count_reported_bytes(const LossReport& report) {
 }  // namespace
 
 LossMonitor::LossMonitor(Dependencies dependencies)
-    : dependencies_(std::move(dependencies)), codec_(dependencies_.environment.make_cipher), condition_(dependencies_.environment.runtime) {}
+    : dependencies_(std::move(dependencies)),
+      codec_(dependencies_.environment.make_cipher),
+      condition_(dependencies_.environment.runtime) {}
 
 void LossMonitor::start_tasks(DamageSuspects suspects) {
   suspects_ = std::move(suspects);

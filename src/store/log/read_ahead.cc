@@ -67,7 +67,8 @@ void ReadAhead::prefetch_blocks(std::span<const BlockPointer> pointers) {
   });
 }
 
-void ReadAhead::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete, bool are_read_again) {
+void ReadAhead::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete,
+                            bool are_read_again) {
   if (blocks_.empty()) {
     source_.read_blocks(reads, std::move(on_complete));
     return;

@@ -238,8 +238,9 @@ class StoreVerifier {
   void verify_live_counts(SegmentId segment_id, const SegmentUsage& usage) {
     const FragmentUsage counted = fragment_usages_[segment_id];
     const FragmentUsage recorded = usage.fragments.value_or(FragmentUsage());
-    compare_counts(fmt::format("live blocks of segment {}", segment_id), usage.live_blocks,
-                   references_[segment_id].count - counted.fragment_count + counted.get_cell_count());
+    compare_counts(
+        fmt::format("live blocks of segment {}", segment_id), usage.live_blocks,
+        references_[segment_id].count - counted.fragment_count + counted.get_cell_count());
     compare_counts(fmt::format("live fragments of segment {}", segment_id), recorded.fragment_count,
                    counted.fragment_count);
     compare_counts(fmt::format("live granules of segment {}", segment_id), recorded.granule_count,

@@ -25,9 +25,9 @@ Task<BlockCompressor::Group> compress_group(BlockCompressor::Group group, Fragme
   for (size_t index = 0; index < group.blocks.size(); ++index) {
     co_await slicer.reserve_time(kCompressionCost);
     const BlockAppend& block = group.blocks[index];
-    const size_t size =
-        codec.compress_block({get_tag_key(block.tag), block.checksum.value(), group.lineage_ids[index]},
-                             block.data, &fragments->get_bytes()[offset]);
+    const size_t size = codec.compress_block(
+        {get_tag_key(block.tag), block.checksum.value(), group.lineage_ids[index]}, block.data,
+        &fragments->get_bytes()[offset]);
     group.fragment_sizes.push_back(size);
     offset += size;
   }
@@ -45,8 +45,9 @@ Task<BlockCompressor::Group> compress_group_on_thread(BlockCompressor::Group gro
 
 }  // namespace
 
-Task<> BlockCompressor::select_volumes(std::span<const BlockWrite> writes,
-                                       std::function<std::optional<VolumeId>(VolumeId)> find_lineage) {
+Task<> BlockCompressor::select_volumes(
+    std::span<const BlockWrite> writes,
+    std::function<std::optional<VolumeId>(VolumeId)> find_lineage) {
   const size_t stride = std::min(writes.size() / kMinSampleCount, kMaxSampleStride) | 1U;
   while (!writes.empty()) {
     const VolumeId volume_id = writes.front().volume_id;

@@ -111,7 +111,8 @@ Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock blo
                          get_location_block_index(key));
   }
   Result<Bytes> base = Bytes(kBlockSize);  // A base that is a hole has zeros.
-  if (pointers.size() > 1) base = co_await read_data_block(log_.get_array(), options_.codec, pointers[1]);
+  if (pointers.size() > 1)
+    base = co_await read_data_block(log_.get_array(), options_.codec, pointers[1]);
   if (!base) co_return base;
   Result<Bytes> contents = co_await read_data_block(log_.get_array(), options_.codec, pointers[0]);
   if (contents) copy_sectors(block.inherited_sectors, base->data(), contents->data());

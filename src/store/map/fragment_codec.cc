@@ -25,8 +25,9 @@ SectorMask find_zero_sectors(const std::byte* block) {
 }
 
 void clear_sectors(SectorMask sectors, std::byte* block) {
-  for_each_bit(sectors,
-               [block](uint32_t index) { std::memset(&block[index * kSectorSize], 0, kSectorSize); });
+  for_each_bit(sectors, [block](uint32_t index) {
+    std::memset(&block[index * kSectorSize], 0, kSectorSize);
+  });
 }
 
 }  // namespace

@@ -53,10 +53,11 @@ void FragmentPacker::fill_column(MutableByteSpan cells, size_t first_index, size
       std::memcpy(&cells[(cell_index + 1) * kBlockSize], &contents[first_size],
                   contents.size() - first_size);
     }
-    placed.emplace_back(get_fragment_key(contents),
-                        Fragment{.cell_address = cell_index,
-                                 .first_granule = static_cast<uint32_t>(offset / kGranuleSize),
-                                 .granule_count = static_cast<uint32_t>(contents.size() / kGranuleSize)});
+    placed.emplace_back(
+        get_fragment_key(contents),
+        Fragment{.cell_address = cell_index,
+                 .first_granule = static_cast<uint32_t>(offset / kGranuleSize),
+                 .granule_count = static_cast<uint32_t>(contents.size() / kGranuleSize)});
     position += contents.size();
     pending_bytes_ -= contents.size();
   }
@@ -106,7 +107,8 @@ Status FragmentPacker::append_cells(AppendRoom room) {
   log_.convert_to_fragments(get_segment_id(pointers.front().address), room.cell_count,
                             {static_cast<uint32_t>(placed.size()), granule_count});
   for (auto& [key, fragment] : placed) {
-    const size_t index = std::exchange(fragment.cell_address, pointers[fragment.cell_address].address);
+    const size_t index =
+        std::exchange(fragment.cell_address, pointers[fragment.cell_address].address);
     fragment.cell_seed = directories[index].cell_seed;
     PAIRSTORE_CHECK(!fragment.continues_in_next_cell() ||
                     pointers[index + 1].address == fragment.cell_address + room.column_count);

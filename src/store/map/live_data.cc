@@ -48,7 +48,8 @@ Task<std::vector<TaggedBlock>> select_live_data(LivenessSources sources,
                                                 std::vector<TaggedBlock> blocks,
                                                 Status& read_status) {
   if (blocks.empty()) co_return blocks;
-  const BufferedTree::PartialScan dead_masks = co_await scan_dead_marks(sources.dead_blocks, blocks);
+  const BufferedTree::PartialScan dead_masks =
+      co_await scan_dead_marks(sources.dead_blocks, blocks);
   std::erase_if(blocks, [&](const TaggedBlock& block) {
     return is_marked_dead(dead_masks.entries, block.pointer) ||
            !sources.state.families.contains(get_key_chunk(get_tag_key(block.tag)).family_id);

@@ -7,7 +7,7 @@
 namespace pairstore {
 
 struct Location {
-  BlockPointer pointer;  // Of a whole block, or see is_fragment().
+  BlockPointer pointer;         // Of a whole block, or see is_fragment().
   SectorMask lost_sectors = 0;  // Reads of them fail, whatever the data block holds there.
 };
 
@@ -28,12 +28,11 @@ inline bool has_lost_sectors(const TreeEntry& entry) {
 inline Location decode_location(const TreeEntry& entry) {
   namespace layout = location_internal;
   if (!has_lost_sectors(entry)) return {entry.get_pointer()};
-  const auto width = static_cast<unsigned>(get_low_bits(
-      entry.value >> layout::kWidthShift, layout::kMaskShift - layout::kWidthShift));
+  const auto width = static_cast<unsigned>(
+      get_low_bits(entry.value >> layout::kWidthShift, layout::kMaskShift - layout::kWidthShift));
   const SegmentId segment_id = get_low_bits(entry.value, layout::kWidthShift) >> width;
-  return {
-      {make_block_address(segment_id, get_low_bits(entry.value, width)), entry.checksum},
-      static_cast<SectorMask>(entry.value >> layout::kMaskShift)};
+  return {{make_block_address(segment_id, get_low_bits(entry.value, width)), entry.checksum},
+          static_cast<SectorMask>(entry.value >> layout::kMaskShift)};
 }
 
 // The tag repeats lost_sectors, because garbage collection moves a block without reading its entry.

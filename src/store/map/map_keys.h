@@ -137,8 +137,8 @@ inline TreeEntry make_dead_mark(BlockPointer pointer) {
   TreeEntry mark{.key = get_dead_block_key(address), .value = get_block_bit(address)};
   if (is_fragment(pointer)) {
     const Fragment fragment = decode_fragment(pointer);
-    mark.key.index =
-        (std::bit_ceil(kGranulesPerCell) + fragment.first_granule) / std::bit_floor(fragment.granule_count);
+    mark.key.index = (std::bit_ceil(kGranulesPerCell) + fragment.first_granule) /
+                     std::bit_floor(fragment.granule_count);
   }
   return mark;
 }

@@ -72,8 +72,8 @@ class VolumeFamily {
   // The data blocks in the ownership tree. Format version 1 did not record them.
   [[nodiscard]] std::optional<uint64_t> get_used_blocks() const { return used_blocks_; }
   // The stored size of the blocks of all its location entries. That includes the entries that newer
-  // ones hide, because no write reads what it replaces. Only a family that has counted them from its
-  // start has a value, and only such a family has fragments.
+  // ones hide, because no write reads what it replaces. Only a family that has counted them from
+  // its start has a value, and only such a family has fragments.
   [[nodiscard]] std::optional<uint64_t> get_located_bytes() const { return located_bytes_; }
   void set_located_bytes(uint64_t located_bytes) { located_bytes_ = located_bytes; }
   [[nodiscard]] CompressedSize get_size() const {

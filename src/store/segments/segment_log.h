@@ -42,7 +42,8 @@ struct SegmentUsage {
   uint32_t end_offset = 0;
   // Garbage collection has moved every live block below this offset.
   uint32_t collected_offset = 0;
-  // The live fragments, if it has ever had any. live_blocks includes the cells that they would fill.
+  // The live fragments, if it has ever had any. live_blocks includes the cells that they would
+  // fill.
   std::optional<FragmentUsage> fragments;
 
   [[nodiscard]] bool holds_data() const { return stream != LogStream::kMetadata; }

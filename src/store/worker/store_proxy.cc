@@ -123,7 +123,7 @@ void StoreProxy::create_backend(Epoch epoch) {
       .commit_root = std::bind_front(&StoreProxy::commit_root, this),
       .encoder_threads = backend_->disks.get_encoder_threads(),
       .host_latencies = &worker_.get_host_latencies(),
- .make_cipher = environment_.make_cipher};
+      .make_cipher = environment_.make_cipher};
   LogStore& store = backend_->store.emplace(std::move(environment), TreeShape(), caches_);
   backend_->executor.emplace(
       loop_.get_runtime(),
@@ -148,7 +148,7 @@ void StoreProxy::create_reader(size_t reader_index, Epoch epoch) {
                                 .epoch = epoch,
                                 .session_callbacks = make_session_callbacks(loop, [] {}),
                                 .caches = caches_,
- .make_cipher = environment_.make_cipher,
+                                .make_cipher = environment_.make_cipher,
                                 .read_on_worker = read_on_worker,
                                 .on_results = make_result_callback(loop)});
 }
@@ -334,9 +334,7 @@ void StoreProxy::handle_disk_state_change() {
   }
 }
 
-uint64_t StoreProxy::get_used_bytes() const {
-  return confirmed_view_->map.get_used_bytes();
-}
+uint64_t StoreProxy::get_used_bytes() const { return confirmed_view_->map.get_used_bytes(); }
 
 uint64_t StoreProxy::get_saved_bytes() const { return confirmed_view_->map.saved_bytes; }
 

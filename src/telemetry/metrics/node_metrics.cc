@@ -170,7 +170,8 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   metrics.add_gauge("pool_reserved_bytes",
                     "Unused space of reserved volumes and incoming moves, and the headroom.",
                     space.reserved_bytes());
-  metrics.add_gauge("pool_headroom_bytes", "Space that is left for overwrites of compressed blocks.",
+  metrics.add_gauge("pool_headroom_bytes",
+                    "Space that is left for overwrites of compressed blocks.",
                     space.headroom_bytes());
   metrics.add_gauge("pool_headroom_low", "1 if overwrites have taken half of the headroom.",
                     space.is_headroom_low());

@@ -1,1 +1,1 @@
-pairstore_add_test(admission pairstore_simulated_cluster)
+pairstore_add_test(admission pairstore_simulated_cluster pairstore_cli_bench)

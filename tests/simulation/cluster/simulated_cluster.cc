@@ -198,8 +198,10 @@ bool SimulatedCluster::wait_until_healthy() {
   return poll_until([this] { return check_health().has_value(); });
 }
 
-Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes) {
+Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes,
+                                     bool is_compressed) {
   proto::Command command;
+  command.mutable_create_volume()->set_is_compressed(is_compressed);
   command.mutable_create_volume()->set_name(name);
   command.mutable_create_volume()->set_size_bytes(size_bytes);
   const Status status = co_await client.execute_command(command);

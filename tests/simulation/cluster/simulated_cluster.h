@@ -87,7 +87,8 @@ class SimulatedCluster {
 bool is_waiting_for_absent_node(SimulatedController& controller);
 
 // Creates a volume and returns its ID.
-Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes);
+Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes,
+                                     bool is_compressed = false);
 Task<Result<Bytes>> read_volume(PoolClient& client, VolumeId volume_id, uint64_t offset,
                                 size_t length);
 Task<Status> write_volume(PoolClient& client, VolumeId volume_id, uint64_t offset, Bytes data);

@@ -23,8 +23,9 @@ ErrorCode get_error_code(const Result<T>& result) {
 
 class ReplicationTest : public testing::Test, public TwoSites {
  protected:
-  explicit ReplicationTest(size_t pairs_per_site = 1, uint64_t capacity_bytes = 32 * kMiB)
-      : TwoSites(1, pairs_per_site, capacity_bytes) {}
+  explicit ReplicationTest(size_t pairs_per_site = 1, uint64_t capacity_bytes = 32 * kMiB,
+                           bool is_compressed = false)
+      : TwoSites(1, pairs_per_site, capacity_bytes, is_compressed) {}
 
   void start_replication() {
     write_randomly(east, 300);
@@ -59,6 +60,22 @@ class ReplicationTest : public testing::Test, public TwoSites {
     return world.run_task(site.get_client().query_volumes(name)).value().volumes(0).identity();
   }
 };
+
+class CompressedReplicationTest : public ReplicationTest {
+ protected:
+  CompressedReplicationTest() : ReplicationTest(1, 32 * kMiB, /*is_compressed=*/true) {}
+};
+
+TEST_F(CompressedReplicationTest, ReplicaIsCompressed) {
+  start_replication();
+  write_randomly(east, 300);
+  expect_equal_replica(west);
+  world.run_for(3s);
+  const proto::VolumeInfo replica =
+      world.run_task(west.get_client().query_volumes(kReplicatedNames[0])).value().volumes(0);
+  EXPECT_TRUE(replica.is_compressed());
+  EXPECT_GT(replica.saved_bytes(), 0);
+}
 
 TEST_F(ReplicationTest, SendsOnlyChangesAndKeepsFewPoints) {
   start_replication();

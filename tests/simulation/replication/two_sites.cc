@@ -220,7 +220,8 @@ void SimulatedSite::wait_until_in_sync() {
   EXPECT_TRUE(is_in_sync());
 }
 
-TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes)
+TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes,
+                   bool is_compressed)
     : world(seed),
       east(world, "east", pairs_per_site, capacity_bytes),
       west(world, "west", pairs_per_site, capacity_bytes) {
@@ -233,8 +234,8 @@ TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes
   east.add_remote(west, west.export_remote("east"));
   west.add_remote(east, east.export_remote("west"));
   for (const char* name : kReplicatedNames) {
-    EXPECT_TRUE(world.run_task(
-        create_volume(east.get_client(), name, kReplicatedSectorCount * kSectorSize)));
+    EXPECT_TRUE(world.run_task(create_volume(east.get_client(), name,
+                                             kReplicatedSectorCount * kSectorSize, is_compressed)));
   }
   world.run_for(6s);  // Until a rollback keeps all of that.
 }

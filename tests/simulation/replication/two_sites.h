@@ -84,7 +84,7 @@ class SimulatedSite {
 class TwoSites {
  public:
   explicit TwoSites(uint64_t seed = 1, size_t pairs_per_site = 1,
-                    uint64_t capacity_bytes = 32 * kMiB);
+                    uint64_t capacity_bytes = 32 * kMiB, bool is_compressed = false);
 
   Status create_replication(uint64_t interval_seconds = 1, uint64_t max_bytes_per_second = 0);
   void set_sites_cut(bool is_cut);

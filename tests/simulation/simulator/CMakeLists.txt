@@ -11,4 +11,5 @@ add_dependencies(test_programs pairstore_simulator)
 
 # For the sanitizer build. scripts/test.sh runs more seeds in an optimized one.
 add_test(NAME SimulatorTest.RandomSeeds COMMAND pairstore_simulator --seeds 2000:2100 --jobs 2)
+add_test(NAME SimulatorTest.CompressionSeeds COMMAND pairstore_simulator --seeds 4000000:4000020 --jobs 2)
 add_test(NAME SimulatorTest.DataShelfSeeds COMMAND pairstore_simulator --seeds 1000000:1000040 --jobs 2)

@@ -40,7 +40,10 @@ Task<> CatalogHost::send_request() {
 }
 
 Task<> CatalogHost::send_command() {
-  const proto::Command command = draw_volume_command(get_context().random, model_);
+  proto::Command command = draw_volume_command(get_context().random, model_);
+  if (command.has_create_volume() && get_context().profile.compresses_volumes) {
+    command.mutable_create_volume()->set_is_compressed(get_context().random.draw_bool(0.8));
+  }
   const ErrorCode expected_code = apply_volume_command(command, model_);
   has_unknown_command_outcome_ = true;
   const auto execute = [&] {

@@ -4,6 +4,7 @@
 #include "manager/moves/move_endpoint.h"
 #include "protocol/volume_rules.h"
 #include "runtime/condition.h"
+#include "simulation/simulator/profile.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -47,7 +48,8 @@ MoveSimulation::MoveSimulation(uint64_t seed, Mutation mutation) : world_(seed) 
   for (uint64_t count = random_.draw_between(1, 2); count > 0; --count) {
     const MovingVolume& volume = volumes_.emplace_back(world_, fmt::format("volume{}", count));
     PAIRSTORE_CHECK(world_.run_task(create_volume(*pairs_[0].administrator, volume.get_name(),
-                                                  MovingVolume::kSectorCount * kSectorSize)));
+                                                  MovingVolume::kSectorCount * kSectorSize,
+                                                  is_compression_seed(seed))));
   }
   start_hosts();
   world_.run_for(std::chrono::milliseconds(50));

@@ -56,8 +56,8 @@ Task<> NeighbourHost::send_request() {
 Task<Status> NeighbourHost::run_job() {
   Random& random = get_context().random;
   if (volume_id_ == 0) {
-    const Result<VolumeId> volume_id =
-        co_await create_volume(get_client(), volume_name_, kNeighbourVolumeSize);
+    const Result<VolumeId> volume_id = co_await create_volume(
+        get_client(), volume_name_, kNeighbourVolumeSize, get_context().profile.compresses_volumes);
     if (!volume_id) co_return forward_error(volume_id);
     volume_id_ = *volume_id;
   }

@@ -106,7 +106,9 @@ Profile generate_profile(uint64_t seed) {
   profile.cluster.seed = random.draw_bits();
   if (random.draw_bool(0.8)) profile.cluster.master_key = "master key of the simulated cluster";
   ClusterConfig& config = profile.cluster.config;
-  const bool has_data_shelves = seed - kFirstDataShelfSeed < kDataShelfSeedCount;
+  profile.compresses_volumes = is_compression_seed(seed);
+  const bool has_data_shelves = seed - kFirstDataShelfSeed < kDataShelfSeedCount ||
+                                (profile.compresses_volumes && seed % 4 == 0);
   const size_t shelf_count =
       has_data_shelves ? random.choose_value({4, 4, 5, 6, 8, 8, 12}) : kQuorumShelfCount;
   config = make_cluster_config(profile.may_fill_pool ? kMiB : 16 * kMiB,
@@ -139,7 +141,8 @@ Profile generate_profile(uint64_t seed) {
   if (profile.cluster.core_count > 1 && random.draw_bool(0.7)) {
     config.settings.threads.mode = ThreadMode::kAlways;
   }
-  if (seed - kFirstLocalLogSeed < kLocalLogSeedCount) {
+  if (seed - kFirstLocalLogSeed < kLocalLogSeedCount ||
+      (profile.compresses_volumes && seed % 4 == 1)) {
     config.settings.journal = {};
     config.settings.detection.compare_speed = true;
   }

@@ -36,6 +36,7 @@ struct Profile {
   bool hosts_accept_deferral = true;
   bool may_fill_pool = false;
   bool may_expire_sessions = false;
+  bool compresses_volumes = false;
 
   [[nodiscard]] const PoolConfig& get_pool() const { return cluster.config.pairs[0].pools[0]; }
   [[nodiscard]] bool is_journal_synced() const { return cluster.config.settings.journal.sync; }
@@ -55,6 +56,13 @@ inline constexpr uint64_t kDataShelfSeedCount = 1'000'000;
 // Only the seeds in this range have local logs and detection.compare_speed.
 inline constexpr uint64_t kFirstLocalLogSeed = 2'000'000;
 inline constexpr uint64_t kLocalLogSeedCount = 1'000'000;
+// Only the seeds in this range compress their volumes. Some of them have what those above have.
+inline constexpr uint64_t kFirstCompressionSeed = 4'000'000;
+inline constexpr uint64_t kCompressionSeedCount = 1'000'000;
+
+constexpr bool is_compression_seed(uint64_t seed) {
+  return seed - kFirstCompressionSeed < kCompressionSeedCount;
+}
 
 Profile generate_profile(uint64_t seed);
 

@@ -1,5 +1,6 @@
 #include "simulation/simulator/sector_io.h"
 
+#include "base/bit_mixing.h"
 #include "cli/bench/sector_pattern.h"
 
 namespace pairstore::simulation {
@@ -18,7 +19,10 @@ Task<Status> write_sectors(PoolClient& client, SectorRange range, uint64_t value
   const uint64_t length = range.sector_count * kSectorSize;
   if (value == 0) return zero_volume(client, range.volume_id, offset, length);
   Bytes data(length);
-  fill_sectors({.sector = range.first_sector, .value = value}, data);
+  // Two thirds of the writes are compressible, each to its own degree.
+  const uint32_t redundancy = mix_bits(value) % (kMaxRedundancy * 3 / 2);
+  fill_sectors({.sector = range.first_sector, .value = value}, data,
+               redundancy > kMaxRedundancy ? 0 : redundancy);
   return write_volume(client, range.volume_id, offset, std::move(data));
 }
 

@@ -72,7 +72,8 @@ void Workload::check_linearizability() {
 Task<> Workload::create_shared_volumes(PoolClient& client) {
   for (const std::string name : kSharedVolumeNames) {
     const Result<VolumeId> volume_id =
-        co_await create_volume(client, name, SharedVolumes::kSectorCount * kSectorSize);
+        co_await create_volume(client, name, SharedVolumes::kSectorCount * kSectorSize,
+                               context_.profile.compresses_volumes);
     if (!volume_id) {
       context_.report_violation("unexpected error: {}", volume_id.error().message);
       co_return;

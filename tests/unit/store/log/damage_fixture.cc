@@ -10,13 +10,22 @@ namespace {
 
 constexpr uint64_t kDestroyedValue = UINT64_MAX;
 
-MemoryDiskArray::Block make_sector_block(const std::array<uint64_t, kSectorsPerBlock>& values) {
+}  // namespace
+
+MemoryDiskArray::Block DamageFixture::make_sector_block(const BlockValues& values) const {
   std::array<std::array<uint64_t, kSectorSize / sizeof(uint64_t)>, kSectorsPerBlock> sectors;
-  for (size_t index = 0; index < kSectorsPerBlock; ++index) sectors[index].fill(values[index]);
+  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+    sectors[index].fill(values[index]);
+    if (!is_compressed_ || values[index] == 0) continue;
+    // The fragments have many sizes, so that some continue in another cell.
+    uint64_t word = values[index];
+    for (uint64_t& element :
+         std::span(sectors[index]).first(mix_bits(word) % sectors[index].size())) {
+      element = word = std::rotl((word + index) * 0x9e3779b97f4a7c15, 29);
+    }
+  }
   return std::bit_cast<MemoryDiskArray::Block>(sectors);
 }
-
-}  // namespace
 
 DamageFixture::DamageFixture(uint64_t seed, TreeShape tree_shape)
     : LogStoreFixture(seed, tree_shape) {
@@ -48,6 +57,7 @@ void DamageFixture::commit_batch(const Batch& batch) {
          .inherited_sectors = static_cast<SectorMask>(~write.sectors),
          .lost_sectors = write.lost_sectors});
   }
+  if (is_compressed_) compress_all_volumes(owned.batch);
   Result<std::string> root = make_error(ErrorCode::kStaleRequest, "not written yet");
   Task<Result<std::string>> checkpoint;
   for (int seconds = 0; !root; ++seconds) {

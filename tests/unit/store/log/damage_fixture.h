@@ -48,12 +48,15 @@ class DamageFixture : public LogStoreFixture {
   void expect_no_loss();
 
   Callback<> on_blocked_checkpoint_ = [] {};
+  // Set it before the first write. damage_data_block() cannot find a compressed block.
+  bool is_compressed_ = false;
 
   using BlockValues = std::array<uint64_t, kSectorsPerBlock>;
   std::map<VolumeId, std::map<uint64_t, BlockValues>> model_;
 
  private:
   [[nodiscard]] BlockValues get_values(VolumeId volume_id, uint64_t block_index) const;
+  [[nodiscard]] MemoryDiskArray::Block make_sector_block(const BlockValues& values) const;
   void damage_row_with(const std::function<bool(const MemoryDiskArray::Block&)>& is_match);
   bool is_readable(VolumeId volume_id, uint64_t block_index, SectorMask sectors);
 

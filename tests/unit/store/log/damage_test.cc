@@ -229,7 +229,9 @@ class RandomDamageTest : public DamageFixture, public testing::WithParamInterfac
   RandomDamageTest()
       : DamageFixture(GetParam(), {.max_leaf_entries = 12,
                                    .max_children = 4,
-                                   .max_detached_subtrees = GetParam() % 144 < 72 ? 8192U : 3U}) {}
+                                   .max_detached_subtrees = GetParam() % 144 < 72 ? 8192U : 3U}) {
+    is_compressed_ = GetParam() >= kFirstCompressedSeed;
+  }
 
   VolumeId choose_volume() { return 1 + (random_() % kVolumeCount); }
   uint64_t choose_block() { return (random_() % kChunkCount * kBlocksPerChunk) + (random_() % 3); }
@@ -307,12 +309,15 @@ TEST_P(RandomDamageTest, NothingIsWrongOrLostAfterBadSectorsAndAnAbsentShelf) {
 }
 
 // PAIRSTORE_STORE_SEEDS sets the number of seeds.
-auto list_damage_seeds() {
+auto list_damage_seeds(uint64_t first_seed = 60, uint64_t default_count = 18) {
   const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
-  return testing::Range<uint64_t>(60, 60 + (count == nullptr ? 18 : std::stoull(count)));
+  return testing::Range<uint64_t>(
+      first_seed, first_seed + (count == nullptr ? default_count : std::stoull(count)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, list_damage_seeds());
+INSTANTIATE_TEST_SUITE_P(CompressedSeeds, RandomDamageTest,
+                         list_damage_seeds(kFirstCompressedSeed + 64, 8));
 
 }  // namespace
 }  // namespace pairstore

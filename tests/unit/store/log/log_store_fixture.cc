@@ -76,6 +76,11 @@ Task<> LogStoreFixture::commit_root(std::string root) {
   co_await yield_to_event_loop(bed_.get_runtime());
 }
 
+MemoryDiskArray::Block LogStoreFixture::make_volume_block(uint64_t value, uint64_t block_index) {
+  return bed_.encrypt_block(
+      make_compressed_block_ ? make_compressed_block_(value) : make_block(value), block_index);
+}
+
 std::unique_ptr<OwnedBatch> LogStoreFixture::apply_changes(const Changes& changes,
                                                            Volumes& volumes) {
   auto owned = std::make_unique<OwnedBatch>();
@@ -92,11 +97,13 @@ std::unique_ptr<OwnedBatch> LogStoreFixture::apply_changes(const Changes& change
   }
   for (const auto& [volume_id, block_index] : changes.written_blocks) {
     volumes[volume_id][block_index] = next_value_;
-    const std::byte* data = owned->blocks.emplace_back(make_block(next_value_++)).data();
+    const std::byte* data =
+        owned->blocks.emplace_back(make_volume_block(next_value_++, block_index)).data();
     owned->batch.writes.push_back({volume_id, block_index, data});
   }
   for (const Changes& later : changes.later_changes)
     owned->append_batch(apply_changes(later, volumes));
+  if (make_compressed_block_) compress_all_volumes(owned->batch);
   return owned;
 }
 
@@ -195,7 +202,7 @@ void LogStoreFixture::expect_model_contents() {
       Bytes expected;
       for (auto value = values.lower_bound(range.first_block);
            value != values.end() && value->first < range.first_block + range.block_count; ++value) {
-        append_bytes(expected, make_block(value->second));
+        append_bytes(expected, make_volume_block(value->second, value->first));
       }
       ASSERT_TRUE(read_range(range) == expected)
           << "volume " << volume_id << ", block " << range.first_block;
@@ -282,7 +289,9 @@ void LogStoreFixture::expect_consistent_store() {
     EXPECT_EQ(store_->get_volume_used_bytes(volume_id), values.size() * kBlockSize);
     for (const auto& [block_index, value] : values) distinct_values.insert(value);
   }
-  EXPECT_EQ(store_->get_usage().used_bytes, distinct_values.size() * kBlockSize);
+  EXPECT_EQ(
+      store_->get_usage().used_bytes + (make_compressed_block_ ? store_->get_saved_bytes() : 0),
+      distinct_values.size() * kBlockSize);
   EXPECT_THAT(bed_.run_task(store_->verify_contents()), testing::IsEmpty());
   reopen_store();
   expect_model_contents();

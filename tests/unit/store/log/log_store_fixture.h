@@ -10,6 +10,9 @@
 
 namespace pairstore {
 
+// The random tests compress their volumes from this seed on. It is a multiple of their periods.
+inline constexpr uint64_t kFirstCompressedSeed = 720'000;
+
 // A LogStore beside a model in which every write has a distinct value, so that the model also knows
 // which blocks are shared.
 class LogStoreFixture : public testing::Test {
@@ -69,11 +72,14 @@ class LogStoreFixture : public testing::Test {
   // For the following batches. Each page is one line of text.
   std::vector<SharedBytes> metadata_pages_;
   FeatureLevel feature_level_ = kSupportedFeatureLevel;
+  // If it is set before the first write, all volumes are compressed and have its blocks.
+  std::function<MemoryDiskArray::Block(uint64_t value)> make_compressed_block_;
 
  private:
   using Volumes = std::map<VolumeId, std::map<uint64_t, uint64_t>>;  // Values by block index.
 
   std::unique_ptr<OwnedBatch> apply_changes(const Changes& changes, Volumes& volumes);
+  MemoryDiskArray::Block make_volume_block(uint64_t value, uint64_t block_index);
   // Compares the answers about exclusive blocks with the model. Requires that no sweep runs.
   void expect_model_sharing();
   Task<> commit_root(std::string root);

@@ -15,9 +15,10 @@ TreeShape choose_tree_shape(uint64_t seed) {
 size_t choose_encoder_count(uint64_t seed) { return seed % 10 < 6 ? 0 : 1 + (seed % 3); }
 
 // PAIRSTORE_STORE_SEEDS sets the number of seeds.
-auto list_seeds() {
+auto list_seeds(uint64_t first_seed = 0) {
   const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
-  return testing::Range<uint64_t>(0, count == nullptr ? 10 : std::stoull(count));
+  return testing::Range<uint64_t>(first_seed,
+                                  first_seed + (count == nullptr ? 10 : std::stoull(count)));
 }
 
 class LogStoreConformanceTest : public testing::TestWithParam<uint64_t> {};
@@ -28,6 +29,7 @@ TEST_P(LogStoreConformanceTest, MatchesTheModelUnderShelfFaults) {
   };
   StoreConformanceOptions options{.create_store = create_log_store, .supports_clones = true};
   options.encoder_count = choose_encoder_count(GetParam());
+  options.is_compressed = GetParam() >= kFirstCompressedSeed;
   options.pool.data_disks_per_shelf = 1 + ((GetParam() + 1) % 4);
   options.pool.data_disk_size_bytes =
       get_default_data_disk_size(options.pool.capacity_bytes, options.pool.data_disks_per_shelf);
@@ -41,7 +43,8 @@ StoreConformanceOptions make_wide_options(uint64_t seed, size_t shelf_count) {
   StoreConformanceOptions options{.create_store = create_log_store,
                                   .supports_clones = true,
                                   .checkpoint_count = 50,
-                                  .shelf_count = shelf_count};
+                                  .shelf_count = shelf_count,
+                                  .is_compressed = seed >= kFirstCompressedSeed};
   options.pool.data_disks_per_shelf = 1 + ((seed + shelf_count) % 4);
   options.pool.data_disk_size_bytes = 0;
   options.pool.data_disk_size_bytes =
@@ -71,11 +74,14 @@ TEST_P(LogStoreConformanceTest, MatchesTheModelUnderDeviceFaultsWhileAnyShelfIsR
   options.checkpoint_count = 100;
   options.changes_shelves = true;
   options.has_device_faults = true;
+  options.is_compressed = GetParam() >= kFirstCompressedSeed;
   options.encoder_count = choose_encoder_count(GetParam() / 3);
   check_store_conformance(options, GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogStoreConformanceTest, list_seeds());
+INSTANTIATE_TEST_SUITE_P(CompressedSeeds, LogStoreConformanceTest,
+                         list_seeds(kFirstCompressedSeed));
 
 class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public LogStoreFixture {
  protected:
@@ -87,6 +93,10 @@ class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public 
     if (GetParam() % 4 < 2)
       cluster_.settings.store = {.map_cache_size = 32 * kKiB, .read_cache_size = 32 * kKiB};
     if (const size_t count = choose_encoder_count(GetParam())) bed_.start_encoder_threads(count);
+    if (GetParam() >= kFirstCompressedSeed) {
+      make_compressed_block_ = make_mixed_block;
+      if (GetParam() % 5 != 0) bed_.enable_encryption();
+    }
     reopen_store();
   }
 
@@ -187,6 +197,7 @@ TEST_P(LogStoreRandomTest, LongSnapshotChainMatchesTheModel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogStoreRandomTest, list_seeds());
+INSTANTIATE_TEST_SUITE_P(CompressedSeeds, LogStoreRandomTest, list_seeds(kFirstCompressedSeed));
 
 using LogStoreCrashTest = LogStoreFixture;
 

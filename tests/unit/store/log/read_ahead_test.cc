@@ -23,6 +23,9 @@ class ManualSource final : public BlockSource {
     block_count += reads.size();
     callbacks.push_back(std::move(on_complete));
   }
+  [[nodiscard]] BlockAddress get_next_row_address(BlockAddress address) const override {
+    return address + 1;
+  }
   void finish_next_read(const Status& status = {}) {
     Callback<Status> on_complete = std::move(callbacks.at(0));
     callbacks.pop_front();

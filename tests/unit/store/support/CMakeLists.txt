@@ -1,1 +1,1 @@
-pairstore_add_library(store_support pairstore_store pairstore_simulated_runtime GTest::gtest)
+pairstore_add_library(store_support pairstore_store pairstore_pool_encryption pairstore_simulated_runtime GTest::gtest)

@@ -28,6 +28,7 @@ class ConformanceRun {
         random_(seed),
         bed_(options.pool, seed, options.shelf_count),
         disks_(bed_.get_disks()) {
+    model_ = next_model_ = StoreModel(options.is_compressed ? make_mixed_block : make_test_block);
     if (options.encoder_count > 0) bed_.start_encoder_threads(options.encoder_count);
   }
 
@@ -40,6 +41,7 @@ class ConformanceRun {
         owned->append_batch(next_model_.apply_random_batch(random_, options_.supports_clones));
         owned->batch.metadata = owned->later_batches.back()->metadata;
       }
+      if (options_.is_compressed) compress_all_volumes(owned->batch);
       while (!has_failed() && !try_checkpoint(owned->batch)) verify_contents();
       if (draw_one_in(4)) verify_contents();
       if (faulty_shelf_ && draw_one_in(4)) heal_shelf();

@@ -14,6 +14,7 @@ struct StoreConformanceOptions {
   bool changes_shelves = false;            // Adds and retires data shelves at any event.
   // Adds read errors, stalls of single disks, growth of single disks and changes of quorum shelves.
   bool has_device_faults = false;
+  bool is_compressed = false;  // The blocks are those of make_mixed_block().
 };
 
 // Compares a Store with a model under random batches, concurrent reads, crashes at any event,

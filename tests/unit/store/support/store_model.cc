@@ -38,7 +38,7 @@ std::unique_ptr<OwnedBatch> StoreModel::apply_random_batch(std::mt19937_64& rand
   }
   for (const auto& key : written_blocks) {
     const uint64_t value = values_[key] = random() % 300 == 0 ? kUnreadableValue : random();
-    const std::byte* data = owned->blocks.emplace_back(make_test_block(value)).data();
+    const std::byte* data = owned->blocks.emplace_back(make_block_(value)).data();
     batch.writes.push_back({key.first, key.second, data});
     if (value == kUnreadableValue) batch.writes.back().lost_sectors = kAllSectors;
   }
@@ -93,7 +93,7 @@ Bytes StoreModel::get_contents(BlockRange range) const {
   Bytes contents;
   for (uint64_t index = 0; index < range.block_count; ++index) {
     const auto entry = values_.find({range.volume_id, range.first_block + index});
-    append_bytes(contents, make_test_block(entry == values_.end() ? 0 : entry->second));
+    append_bytes(contents, make_block_(entry == values_.end() ? 0 : entry->second));
   }
   return contents;
 }

@@ -23,6 +23,10 @@ struct OwnedBatch {
 // The expected contents of a Store with a few volumes, which together stay below 4 MiB.
 class StoreModel {
  public:
+  using BlockFactory = MemoryDiskArray::Block (*)(uint64_t value);
+
+  explicit StoreModel(BlockFactory make_block = make_test_block) : make_block_(make_block) {}
+
   // Returns a random batch, and applies it to the model.
   std::unique_ptr<OwnedBatch> apply_random_batch(std::mt19937_64& random, bool may_clone);
 
@@ -38,9 +42,10 @@ class StoreModel {
   void erase_range(BlockRange range);
   VolumeOperation replace_volume(VolumeId target_id, VolumeId source_id);
 
+  BlockFactory make_block_;
   std::array<VolumeId, 3> volume_ids_{1, 2, 3};
   VolumeId next_volume_id_ = 4;
-  std::map<std::pair<VolumeId, uint64_t>, uint64_t> values_;  // Arguments of make_test_block().
+  std::map<std::pair<VolumeId, uint64_t>, uint64_t> values_;  // Arguments of make_block_.
   Bytes metadata_;
 };
 

@@ -1,11 +1,46 @@
 #include "unit/store/support/store_test_bed.h"
 
+#include "base/bit_mixing.h"
+#include "pool/store_cipher.h"
+
 namespace pairstore {
 
 MemoryDiskArray::Block make_test_block(uint64_t value) {
   std::array<uint64_t, kBlockSize / sizeof(uint64_t)> words;
   for (uint64_t& word : words) word = value = std::rotl(value * 0x9e3779b97f4a7c15, 29);
   return std::bit_cast<MemoryDiskArray::Block>(words);
+}
+
+MemoryDiskArray::Block make_compressible_block(uint64_t value, size_t random_size) {
+  MemoryDiskArray::Block block = make_test_block(value);
+  std::ranges::fill(std::span(block).subspan(random_size), static_cast<std::byte>(value % 3));
+  return block;
+}
+
+MemoryDiskArray::Block make_mixed_block(uint64_t value) {
+  const uint32_t bits = mix_bits(value);
+  constexpr std::array<size_t, 4> kMaxRandomSizes{100, 2000, kBlockSize, 2 * kBlockSize};
+  const size_t size = sizeof(value) + ((bits / 4) % kMaxRandomSizes[bits % 4]);
+  return make_compressible_block(value, std::min(size, kBlockSize));
+}
+
+void StoreTestBed::enable_encryption() {
+  make_cipher_ = make_cipher_factory(PoolKey{1, 2, 3, 4, 5, 6, 7, 8});
+}
+
+MemoryDiskArray::Block StoreTestBed::encrypt_block(MemoryDiskArray::Block block,
+                                                   uint64_t block_index) {
+  if (!make_cipher_) return block;
+  if (!cipher_) cipher_ = make_cipher_();
+  MemoryDiskArray::Block result;
+  cipher_->encrypt_unit({block_index, kTestLineageId}, block, result);
+  for (size_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+    // As for a sector that was never written.
+    if (is_all_zero(std::span(block).subspan(offset, kSectorSize))) {
+      std::memset(&result[offset], 0, kSectorSize);
+    }
+  }
+  return result;
 }
 
 StoreTestBed::StoreTestBed(const PoolConfig& pool, uint64_t seed, size_t shelf_count)
@@ -43,7 +78,8 @@ StoreEnvironment StoreTestBed::make_environment() {
           .pool = {.cluster = &cluster_},
           .logger = Logger("store"),
           .request_checkpoint = [this] { is_checkpoint_requested_ = true; },
-          .encoder_threads = encoder_threads_};
+          .encoder_threads = encoder_threads_,
+          .make_cipher = make_cipher_};
 }
 
 }  // namespace pairstore

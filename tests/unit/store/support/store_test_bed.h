@@ -8,6 +8,22 @@ namespace pairstore {
 
 // Returns incompressible contents that are distinct for each value, and zeros for 0.
 MemoryDiskArray::Block make_test_block(uint64_t value);
+// Only the first random_size bytes are those of make_test_block().
+MemoryDiskArray::Block make_compressible_block(uint64_t value, size_t random_size);
+// Its size after compression is anything from a few bytes to a whole block, depending on value.
+MemoryDiskArray::Block make_mixed_block(uint64_t value);
+
+inline constexpr VolumeId kTestLineageId = 77;
+
+// Lists the volumes of all writes as compressed.
+inline void compress_all_volumes(CheckpointBatch& batch) {
+  for (const BlockWrite& write : batch.writes)
+    batch.compressed_volumes[write.volume_id] = kTestLineageId;
+  for (const CheckpointBatch& later : batch.later_batches) {
+    for (const BlockWrite& write : later.writes)
+      batch.compressed_volumes[write.volume_id] = kTestLineageId;
+  }
+}
 
 // A simulated event loop, a cluster with one pool, and that pool's disks in memory.
 class StoreTestBed : public simulation::World {
@@ -23,6 +39,10 @@ class StoreTestBed : public simulation::World {
   // Lists one more shelf in the cluster, installs its empty disks, and returns its index.
   size_t install_shelf();
   StoreEnvironment make_environment();
+  // Applies to later environments.
+  void enable_encryption();
+  // Returns block as the journal would hold it.
+  MemoryDiskArray::Block encrypt_block(MemoryDiskArray::Block block, uint64_t block_index);
   // Returns whether request_checkpoint has run since the last call.
   bool take_checkpoint_request() { return std::exchange(is_checkpoint_requested_, false); }
 
@@ -32,6 +52,8 @@ class StoreTestBed : public simulation::World {
   MemoryDiskArray disks_;
   std::vector<std::unique_ptr<WorkerLoop>> threads_;
   EncoderThreads encoder_threads_;
+  CipherFactory make_cipher_;
+  std::unique_ptr<DataCipher> cipher_;
   bool is_checkpoint_requested_ = false;
 };
 
