@@ -40,6 +40,8 @@ class Deployment:
     has_production_map_cache: bool = False
     cpu_count: Optional[int] = None  # For the servers and the load generator together.
     has_nvme_hosts: bool = False  # Each becomes the only writer of a volume.
+    compression: Optional[str] = None  # None keeps the program's default.
+    redundancy: int = 0  # Of the native loads' data. The pools are 70% full before compression.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,11 +60,12 @@ class AgedPair:
     load_cluster: Cluster  # The same cluster, with the load generator's binary.
     volumes: list[str]  # Alternately of pair0-a and pair0-b.
     volume_size_bytes: int
+    data_options: dict[str, object] = dataclasses.field(default_factory=dict)  # For each load.
     has_steady_garbage_collection: bool = False
 
     def check_fill(self) -> None:
         for pool in self.cluster.get_pools():
-            fraction = pool["used_bytes"] / pool["capacity_bytes"]
+            fraction = pool.get("logical_bytes", pool["used_bytes"]) / pool["capacity_bytes"]
             assert fraction >= FILL_FRACTION, (
                 f"pool {pool['name']} is {fraction:.1%} full, expected {FILL_FRACTION:.0%} or more")
 
@@ -76,7 +79,7 @@ class AgedTestbed(Testbed):
 
     def start_load(self, *volumes: str, **options: object) -> BenchProcess:
         """Use the kept data of volumes, by default of all the aged ones."""
-        options = {"duration": "24h", **KEPT_DATA_OPTIONS, **options}
+        options = {"duration": "24h", **KEPT_DATA_OPTIONS, **self.pair.data_options, **options}
         load = self.cleanup.enter_context(
             BenchProcess(self.pair.load_cluster, *(volumes or self.pair.volumes), **options))
         self.pair.check_fill()
@@ -123,7 +126,8 @@ def age_volumes(pair: AgedPair) -> None:
     block_count = len(pair.volumes) // len(CONTROLLERS) * pair.volume_size_bytes // BLOCK_SIZE
     # A load with reads fills its volumes first.
     with BenchProcess(pair.load_cluster, *pair.volumes, overwrite=True, read_fraction=0.001,
-                      block_size=BLOCK_SIZE, duration="24h", timeout="60s") as load:
+                      block_size=BLOCK_SIZE, duration="24h", timeout="60s",
+                      **pair.data_options) as load:
         initial_counts = read_write_counts()
         wait_until(lambda: all(count - initial_count >= block_count for count, initial_count
                                in zip(read_write_counts(), initial_counts)),
@@ -162,12 +166,15 @@ def start_aged_pair(binary: Path, deployment: Deployment,
                     command_prefix) as cluster:
         if settings["tls.mode"] == "always":
             check_tls(cluster)
+        cluster.compression = deployment.compression
         # Placement gives each pool of a controller the same number of volumes.
         volumes = [cluster.create_volume(f"{controller}-aged{index}", str(volume_size), controller)
                    for index in range(deployment.volumes_per_controller)
                    for controller in CONTROLLERS]
         pair = AgedPair(cluster, dataclasses.replace(cluster, binary=options.load_generator),
                         volumes, volume_size)
+        if deployment.redundancy:
+            pair.data_options = {"redundancy": deployment.redundancy}
         age_volumes(pair)
         pair.check_fill()
         if deployment.has_nvme_hosts:

@@ -170,6 +170,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [5410](5410-moving-a-vote.md) Retiring one of the first three shelves
 - [5420](5420-idle-capacity.md) Rebuild and scrub at the idle capacity
 - [5430](5430-a-full-pool-without-a-shelf.md) A full pool without a shelf
+- [6400](6400-compression.md) Compression
 
 ## Writers and fences
 

@@ -46,6 +46,7 @@ def open_postgres(namespace, start_gateway):
 
 @pytest.mark.parametrize("type_name", ["ext4", pytest.param("xfs", marks=pytest.mark.extended)])
 def test_pgbench_loses_no_commit_through_storage_faults(cluster, open_postgres, type_name):
+    cluster.compression = None  # As in a deployment.
     database = open_postgres(type_name, cluster.create_volume("records", VOLUME_SIZE))
     database.create_database()
     with database.run_until_host_crash(), database.run_pgbench() as pgbench:

@@ -1,5 +1,6 @@
 import contextlib
 import dataclasses
+import functools
 import json
 import os
 import re
@@ -29,6 +30,8 @@ STALL_TOLERANT_SETTINGS = {"watchdog.hang_timeout": "5s", "detection.peer_timeou
 SHELF_LOG_SETTINGS = {"journal.log": "shelves"}
 # For every cluster of the test run, unless its test chooses a mode.
 THREAD_MODE = os.environ.get("PAIRSTORE_THREAD_MODE")
+# Most tests write repeated patterns, which would neither fill a pool nor cover its disks otherwise.
+COMPRESSION = os.environ.get("PAIRSTORE_COMPRESSION", "off")
 
 CommandResult = subprocess.CompletedProcess[str]
 JsonObject = dict[str, Any]
@@ -36,6 +39,11 @@ JsonObject = dict[str, Any]
 
 def get_output(result: CommandResult) -> str:
     return (result.stdout + result.stderr).strip()
+
+
+@functools.cache
+def supports_compression(binary: Path) -> bool:
+    return b"--compression" in subprocess.check_output([binary, "volume", "create", "--help"])
 
 
 @dataclasses.dataclass
@@ -47,6 +55,8 @@ class Cluster:
     binary: Path = BINARY
     command_prefix: Sequence[str] = ()
     host_file: Optional[Path] = None
+    # For each `volume create` without the option. None keeps the program's default.
+    compression: Optional[str] = COMPRESSION
     # Closed after the nodes have stopped.
     resources: contextlib.ExitStack = dataclasses.field(
         default_factory=contextlib.ExitStack, compare=False, repr=False)
@@ -68,6 +78,9 @@ class Cluster:
         return dataclasses.replace(self, command_prefix=command_prefix)
 
     def make_command(self, *arguments: object) -> list[str]:
+        if (self.compression and arguments[:2] == ("volume", "create")
+                and "--compression" not in arguments and supports_compression(self.binary)):
+            arguments += ("--compression", self.compression)
         words = [*self.command_prefix, self.binary, "--config", self.config_path, *arguments]
         return [str(word) for word in words]
 

@@ -98,6 +98,7 @@ class HostGroup {
       volume.verifier = std::make_unique<VersionVerifier>(volume_key, workload_.block_size,
                                                           volume.block_count, workload_.keeps_data);
     }
+    volume.verifier->set_redundancy(workload_.redundancy);
   }
 
   void add_session(LoadVolume& volume, double rate_share, bool is_logging_enabled) {

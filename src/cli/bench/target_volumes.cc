@@ -103,6 +103,7 @@ Task<Status> create_scratch_volume(PoolClient& client, VolumeDescription& volume
   proto::Command command;
   command.mutable_create_volume()->set_name(volume.name);
   command.mutable_create_volume()->set_size_bytes(align_up(volume.size_bytes, kBlockSize));
+  command.mutable_create_volume()->set_is_compressed(true);
   const Status status = co_await client.execute_command(command);
   if (!status) co_return status;
   const Result<proto::QueryResult> result = co_await client.query_volumes(volume.name);

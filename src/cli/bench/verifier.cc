@@ -24,7 +24,8 @@ uint32_t compute_kept_checksum(ByteSpan data, bool has_label) {
 }  // namespace
 
 void Verifier::fill_buffer(LoadRequest& write) const {
-  fill_sectors({volume_key_, write.offset / kSectorSize, write.value}, write.get_data());
+  fill_sectors({volume_key_, write.offset / kSectorSize, write.value}, write.get_data(),
+               redundancy_);
 }
 
 Status Verifier::record_kept_data(const LoadRequest& read) {

@@ -44,6 +44,8 @@ class Verifier {
   // False if no write to these whole blocks has begun.
   [[nodiscard]] virtual bool may_be_written(uint64_t offset, uint64_t length) const = 0;
 
+  // For the data of later writes. See fill_sectors().
+  void set_redundancy(uint32_t redundancy) { redundancy_ = redundancy; }
   void fill_buffer(LoadRequest& write) const;
   // Takes the data of a successful read as initial contents. Returns kCorruption if it includes a
   // sector that an earlier run wrote to another offset.
@@ -57,6 +59,7 @@ class Verifier {
 
  private:
   uint64_t volume_key_;
+  uint32_t redundancy_ = 0;
   std::vector<uint32_t> kept_checksums_;  // Of each sector's initial contents.
 };
 

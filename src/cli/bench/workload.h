@@ -32,6 +32,7 @@ struct Workload {
   double read_fraction = 0;
   bool is_sequential = false;
   bool is_skewed = false;
+  uint32_t redundancy = 0;  // See fill_sectors().
 
   Duration timeout = std::chrono::seconds(30);
   Duration timeline_interval{};  // 0 disables the timeline.

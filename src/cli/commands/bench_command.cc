@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "cli/bench/sector_pattern.h"
 #include "cli/bench_report.h"
 #include "cli/output.h"
 #include "cli/token_host.h"
@@ -136,6 +137,10 @@ void add_traffic_options(Command& command, Workload& workload) {
                               "Size of each request");
   command.add_option("--read-fraction", workload.read_fraction, "Fraction of requests that read")
       .set_range(0, 1);
+  command
+      .add_option("--redundancy", workload.redundancy,
+                  "How well the data compresses: 0 not at all, 40 about 2.8 times, 60 12 times")
+      .set_range(0, kMaxRedundancy);
   command.add_flag("--sequential", workload.is_sequential, "Each host accesses consecutive blocks");
   command.add_flag("--skewed", workload.is_skewed,
                    "Make a few blocks hot and, with --rate, a few hosts and their volumes");

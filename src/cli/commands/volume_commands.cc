@@ -259,8 +259,10 @@ void add_volume_commands(Command& root) {
                     "Use this volume's pool, so that one snapshot can cover both");
   create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
   create.add_flag("--reserve", arguments->is_reserved, "Guarantee space for its whole size");
-  create.add_option("--compression", arguments->compression,
-                    "auto or off (default: auto, or off with --reserve)");
+  create
+      .add_option("--compression", arguments->compression,
+                  "Compress its blocks (default: auto, or off with --reserve)")
+      .set_choices({"auto", "off"});
   reserve.add_flag("--off", arguments->ends_reservation, "End the guarantee");
   list.add_flag("--deleted", arguments->lists_deleted, "List those that can be undeleted instead");
   add_mapping_commands(volume);

@@ -55,7 +55,6 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
       layouts_(*array_),
       threads_(environment_.encoder_threads, layouts_, caches_->pages),
       pages_(log_, slicer_, caches_->pages, threads_.is_empty() ? nullptr : &threads_),
-      codec_(environment_.make_cipher),
       prefetcher_(threads_),
       release_condition_(environment_.runtime),
       confirmed_(std::make_shared<PinnedCheckpoint>()),
@@ -473,7 +472,6 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
       (std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) +
        get_latest_map().saved_bytes) /
       kBlockSize;
-  const LineageIds no_volumes;
   BlockMapWriter writer(
       pages_, get_latest_map(),
       {.shape = tree_shape_,
@@ -486,9 +484,8 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
        .has_several_batches = !batch.later_batches.empty(),
        .find_checksum = batch.find_checksum,
        .compressed_volumes = supports_feature(batch.feature_level, Feature::kCompression)
-                                 ? batch.compressed_volumes
-                                 : no_volumes,
-       .codec = codec_,
+                                 ? &batch.compressed_volumes
+                                 : nullptr,
        .make_cipher = environment_.make_cipher,
        .on_unreadable_cell = std::bind_front(&LogStore::handle_unreadable_cell, this)});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, prefetcher_,
@@ -625,6 +622,7 @@ std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpo
   auto view = std::make_shared<ReadView>(
       ReadView{checkpoint_number, checkpoint.map, std::exchange(transaction_.changed_chunks, {})});
   const uint64_t map_page_count = count_map_pages(checkpoint, log_);
+  caches_->adapt_to_data(environment_.pool, checkpoint.map.used_blocks * kBlockSize);
   return {new PinnedCheckpoint{std::move(checkpoint), std::move(view), map_page_count},
           [this](const PinnedCheckpoint* unused) {
             delete unused;

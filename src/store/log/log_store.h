@@ -149,7 +149,6 @@ class LogStore final : public Store {
   stripes::LayoutPublisher layouts_;
   MapThreads threads_;
   PageStore pages_;
-  FragmentCodec codec_;
   VictimPrefetcher prefetcher_;
   Condition release_condition_;  // Notified when a Checkpoint is destroyed or release_task_ ends.
   // Each read holds a reference, which keeps the checkpoint's segments from being reused.

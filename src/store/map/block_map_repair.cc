@@ -111,10 +111,9 @@ Task<Result<Bytes>> BlockMapWriter::read_with_base(TreeKey key, PartialBlock blo
                          get_location_block_index(key));
   }
   Result<Bytes> base = Bytes(kBlockSize);  // A base that is a hole has zeros.
-  if (pointers.size() > 1)
-    base = co_await read_data_block(log_.get_array(), options_.codec, pointers[1]);
+  if (pointers.size() > 1) base = co_await read_data_block(log_.get_array(), codec_, pointers[1]);
   if (!base) co_return base;
-  Result<Bytes> contents = co_await read_data_block(log_.get_array(), options_.codec, pointers[0]);
+  Result<Bytes> contents = co_await read_data_block(log_.get_array(), codec_, pointers[0]);
   if (contents) copy_sectors(block.inherited_sectors, base->data(), contents->data());
   co_return contents;
 }
@@ -188,8 +187,7 @@ Task<bool> BlockMapWriter::is_base_lost(TreeKey key, PartialBlock block) {
   if (!is_stored_block(base.pointer)) co_return true;
   // This transaction has moved it.
   if (!log_.is_committed(get_cell_address(base.pointer))) co_return false;
-  const Result<Bytes> contents =
-      co_await read_data_block(log_.get_array(), options_.codec, base.pointer);
+  const Result<Bytes> contents = co_await read_data_block(log_.get_array(), codec_, base.pointer);
   co_return !contents;
 }
 

@@ -67,7 +67,8 @@ BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, Options op
       owners_(pages, kOwnershipTree, state_.ownership_tree),
       locations_(pages, kLocationTree, state_.location_tree),
       dead_blocks_(pages, kDeadBlockTree, state_.dead_block_tree),
-      compressor_(pages, options_.codec, options_.make_cipher),
+      codec_(options_.make_cipher),
+      compressor_(pages, codec_, options_.make_cipher),
       written_fragments_(log_, slicer_, LogStream::kHostData,
                          std::bind_front(&BlockMapWriter::put_location, this)),
       relocated_fragments_(log_, slicer_, LogStream::kRelocatedData,
@@ -162,7 +163,7 @@ FamilyId BlockMapWriter::get_or_create_family(VolumeId volume_id) {
   state_.family_ids.insert_volume(volume_id, family_id);
   state_.families.emplace(
       family_id, std::make_shared<VolumeFamily>(volume_id, owners_.get_state().detach_count));
-  if (options_.compressed_volumes.contains(volume_id)) {
+  if (options_.compressed_volumes != nullptr && options_.compressed_volumes->contains(volume_id)) {
     get_mutable_family(family_id).set_located_bytes(0);
   }
   return family_id;
@@ -383,8 +384,9 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
 }
 
 std::optional<VolumeId> BlockMapWriter::find_compressed_lineage(VolumeId volume_id) const {
-  const auto volume = options_.compressed_volumes.find(volume_id);
-  if (volume == options_.compressed_volumes.end() ||
+  if (options_.compressed_volumes == nullptr) return std::nullopt;
+  const auto volume = options_.compressed_volumes->find(volume_id);
+  if (volume == options_.compressed_volumes->end() ||
       !state_.families.at(state_.family_ids.get_family_id(volume_id))->get_located_bytes()) {
     return std::nullopt;
   }

@@ -48,9 +48,8 @@ class BlockMapWriter {
     // write_blocks() is called more than once, so that ChunkTips can save scans.
     bool has_several_batches = false;
     std::function<uint32_t(const std::byte*)> find_checksum;  // See CheckpointBatch.
-    const LineageIds& compressed_volumes;                     // Likewise.
-    FragmentCodec& codec;
-    CipherFactory make_cipher;  // That of codec.
+    const LineageIds* compressed_volumes = nullptr;           // Likewise. Null compresses nothing.
+    CipherFactory make_cipher;
     // Receives the address of an unreadable fragment whose key is unknown.
     std::function<void(BlockAddress)> on_unreadable_cell;
   };
@@ -231,6 +230,7 @@ class BlockMapWriter {
   BufferedTree owners_;
   BufferedTree locations_;
   BufferedTree dead_blocks_;
+  FragmentCodec codec_;
   BlockCompressor compressor_;
   FragmentPacker written_fragments_;  // Empty between the steps of the transaction.
   FragmentPacker relocated_fragments_;

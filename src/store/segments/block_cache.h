@@ -38,6 +38,12 @@ class BlockCache {
     return max_entries_per_shard_ * shards_.size();
   }
 
+  // Does nothing if the cache is larger already. One thread at a time may call it.
+  void raise_size(uint64_t size_bytes) {
+    const size_t entry_count = size_bytes / kCachedBlockSize / shards_.size();
+    if (entry_count > max_entries_per_shard_) max_entries_per_shard_ = entry_count;
+  }
+
   // Calls visitor with the value, under a lock. Returns false if address is absent.
   template <std::invocable<const Value&> Visitor>
   bool visit_entry(BlockAddress address, Visitor visitor) {
@@ -155,7 +161,7 @@ class BlockCache {
   }
 
   std::vector<Shard> shards_;
-  size_t max_entries_per_shard_;
+  std::atomic<size_t> max_entries_per_shard_;
   std::vector<std::atomic<uint8_t>> filter_;  // No count is below that of its entries.
 };
 

@@ -1,6 +1,7 @@
 // The space of compressed volumes, through a real pair with encryption and threads.
 #include "cli/bench/sector_pattern.h"
 #include "simulation/admission/admission_fixture.h"
+#include "store/store.h"
 
 namespace pairstore::simulation {
 namespace {

@@ -1,0 +1,58 @@
+# Compression
+
+The target: pages that LZ4 compresses 2.8 times take half their size, at 80% of the request rate and 1.5 times the p99, and incompressible data costs under 5%.
+The store addresses 4 KiB cells, a location entry has 96 bits for its value, and no write reads the entry that it replaces.
+
+## The algorithm
+
+Files of PostgreSQL 15 with data checksums: `pgbench` at scale 5 after 20,000 transactions, a synthetic table of 400,000 observations with two indexes, English prose, and the WAL of all that.
+Each 4 KiB block is compressed alone. The ratios include the fragment's header and its rounding. One run, with thread CPU time, at a load average of 180.
+
+| File | LZ4 | zstd -1 | zstd -3 | LZ4, whole fragments per cell | LZ4, µs to compress and expand | zstd -1, µs |
+|---|---|---|---|---|---|---|
+| Observations | 1.76 | 2.20 | 2.21 | 1.00 | 5.5, 1.7 | 19.8, 6.8 |
+| Their index by patient | 1.92 | 2.79 | 2.82 | 1.00 | 4.7, 1.7 | 17.0, 6.3 |
+| Their primary key | 1.86 | 3.47 | 3.51 | 1.34 | 3.9, 1.9 | 17.2, 8.5 |
+| Prose | 1.75 | 2.42 | 2.44 | 1.08 | 9.0, 2.5 | 23.7, 9.8 |
+| `pg_proc` | 3.58 | 5.02 | 5.00 | 3.11 | 4.3, 1.7 | 14.3, 6.8 |
+| `pgbench_accounts` | 7.54 | 11.09 | 11.94 | 7.45 | 1.7, 0.7 | 8.6, 2.9 |
+| WAL | 4.43 | 6.90 | 6.87 | 3.09 | 2.7, 1.1 | 10.1, 4.0 |
+
+zstd stores 20 to 46% less, at four times the CPU in both directions. Three encoder threads would drain about 100,000 blocks/s with it, which is below what a pool takes today,
+and it would add 13 µs to a read of 8 KiB. So LZ4 it is. A fragment names its algorithm, so garbage collection could later recompress cold data with zstd, under a new feature level.
+
+## Packing
+
+| Option | Verdict |
+|---|---|
+| Whole fragments in each cell, and their index in the entry | The simplest, and the first plan. The table's fifth column shows that ordinary tables and indexes would gain nothing: two fragments of 2.3 KiB fit no cell. |
+| Units of 32 KiB | A fifth better, but an overwrite of 8 KiB reads and rewrites its neighbours. |
+| A cell names its continuation | Two reads in sequence for a third of the fragments. |
+| Continue at the next address | That is on another disk: 1.7 requests for 8 KiB instead of one. |
+| **Continue in the next cell of the column** | Chosen. One request. Each column's end wastes half a fragment, which is about 1% at 14+2. |
+
+The entry has no room for a second checksum. So a cell's checksum is chosen, from a seed that counts up along the column, and 4 bytes of the cell make its CRC32C equal to that.
+Damage is still detected with 32 bits. Stale contents after a lost write are detected with the seed's 26, and then again by the fragment's key and the block's own checksum.
+The stripes layer needed two small methods, and parity, repair, rebuild and scrub no change.
+
+The stripe header has one tag for each cell, which cannot hold its fragments' keys. It has their positions, which suffice to skip the dead ones, and the keys are in the fragments.
+The dead block tree keeps its masks over 64 cells, with one mask for each size class and aligned position. Looking up each fragment in the location tree instead would cost garbage collection a leaf read per fragment.
+
+The store returns a block as the journal held it, encrypted, so that no reader of the store changed. That costs a second encryption, and lets each read verify the original checksum.
+
+## Accounting
+
+| Option | Verdict |
+|---|---|
+| Read the replaced entry at each overwrite | Exact, but one leaf read per write instead of 0.1. |
+| Subtract each entry's saving until it is replaced | Counts the saving of an overwritten block twice, and so overcommits. |
+| **Count the size of all entries, hidden ones too, and take the minimum with the logical size** | Chosen, for each family. It is an upper bound, exact for incompressible data, and needs no read. |
+
+A family must count from its first write, so an existing volume cannot be switched on. A scan of its entries would allow that, without a change of the format.
+
+The headroom is inside the capacity, and not in the 1/32 beyond it, which checkpoints need. As it is at most the saving, a pool never holds less than it would without compression.
+
+## Detecting incompressible data
+
+The worker decrypts and compresses one block in 63 of each volume, until one shrinks. Only then does the volume's data of that batch go to the encoders for compression.
+A state that lasts between checkpoints would save the samples, but would miss the first batch after each change. Small batches are sampled in full.
