@@ -104,7 +104,7 @@ def fill_volume(cluster: Cluster, gateway: Gateway, size_bytes: int) -> str:
             print(f"  {cluster.get_pool()['logical_bytes'] >> 30} GiB", file=sys.stderr, flush=True)
         for write in writes:
             write.result()
-    wait_until(lambda: cluster.get_pool()["logical_bytes"] == size_bytes, "the journal drains")
+    cluster.wait_for_pool(logical_bytes=size_bytes)
     return (f"{size_bytes / (time.monotonic() - start_time) / (1 << 20):.0f} MiB/s, "
             f"{cluster.get_pool()['used_bytes'] >> 20} MiB used")
 
@@ -168,8 +168,7 @@ def measure_rebuild(cluster: Cluster) -> str:
 def measure_deletion(cluster: Cluster) -> str:
     start_time = time.monotonic()
     cluster.run("volume", "delete", VOLUME, "--purge", "--force")
-    wait_until(lambda: cluster.get_pool()["logical_bytes"] == 0, "the space is free",
-               JOB_TIMEOUT_SECONDS, interval=0.2)
+    cluster.wait_for_pool(JOB_TIMEOUT_SECONDS, logical_bytes=0)
     return f"{time.monotonic() - start_time:.1f} s"
 
 

@@ -10,24 +10,25 @@ from harness.waiting import wait_until
 from harness.writer import MEBIBYTE
 
 CAPACITY = 32 * MEBIBYTE
+WRITE_SIZE = MEBIBYTE // 4  # One request of the gateway, so a refused write changes nothing.
 
 
 def make_data(index):
-    """Return 1 MiB that compresses about 3 times."""
+    """Return the data of a write, which compresses about 3 times."""
     generator = random.Random(index)
-    return b"".join(generator.randbytes(160) + b"." * 352 for _ in range(2048))
+    return b"".join(generator.randbytes(160) + b"." * 352 for _ in range(WRITE_SIZE // 512))
 
 
 def get_pool(cluster):
     return cluster.get_pools("pair0-a")[0]
 
 
-def write_until_refused(handle, make_mebibyte):
-    """Return the number of mebibytes that fit."""
+def write_until_refused(handle, make_write_data):
+    """Return the number of writes that fit."""
     count = 0
     with pytest.raises(nbd.Error) as error:
         while True:
-            handle.pwrite(make_mebibyte(count), count * MEBIBYTE)
+            handle.pwrite(make_write_data(count), count * WRITE_SIZE)
             count += 1
     assert error.value.errnum == errno.ENOSPC
     return count
@@ -60,19 +61,20 @@ def test_full_pool_is_reported_and_read_after_key_rotation_restart_and_check(
     cluster = default_cluster
     handle = start_gateway(cluster.create_volume("data", "1G")).connect("data")
     count = write_until_refused(handle, make_data)
-    assert count * MEBIBYTE > 2 * CAPACITY
-    wait_until(lambda: get_pool(cluster)["logical_bytes"] == count * MEBIBYTE)
+    assert count * WRITE_SIZE > 2 * CAPACITY
+    wait_until(lambda: get_pool(cluster)["logical_bytes"] == count * WRITE_SIZE)
     pool, volume = get_pool(cluster), cluster.run_json("volume", "show", "data")
-    assert (volume["logical_bytes"], volume["used_bytes"]) == (count * MEBIBYTE, pool["used_bytes"])
+    assert volume["logical_bytes"] == count * WRITE_SIZE
+    assert volume["used_bytes"] == pool["used_bytes"]
     assert pool["reserved_bytes"] == pool["headroom_bytes"] == CAPACITY // 10
     assert not pool["headroom_low"]
     assert "COMPRESSION" in cluster.run("volume", "show", "data").stdout
 
     def make_random_data(index):
-        return random.Random(index).randbytes(MEBIBYTE)
+        return random.Random(index).randbytes(WRITE_SIZE)
 
     expanded_count = write_until_refused(handle, make_random_data)
-    assert expanded_count * MEBIBYTE >= CAPACITY // 10
+    assert expanded_count * WRITE_SIZE >= CAPACITY // 10
     wait_until(lambda: get_pool(cluster)["headroom_low"])
     wait_until(lambda: "of headroom left" in cluster.run("status").stdout)
 
@@ -87,4 +89,4 @@ def test_full_pool_is_reported_and_read_after_key_rotation_restart_and_check(
     cluster.run_dev("up")
     for index in range(count):
         expected = make_random_data(index) if index < expanded_count else make_data(index)
-        assert handle.pread(MEBIBYTE, index * MEBIBYTE) == expected, f"offset {index} MiB"
+        assert handle.pread(WRITE_SIZE, index * WRITE_SIZE) == expected, f"write {index}"

@@ -106,6 +106,12 @@ class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public 
     return {volume_id, random_() % span_blocks_, 1 + (random_() % max_block_count)};
   }
 
+  // More compressed blocks fit, so their map counts too, as it does in a pool.
+  uint64_t count_charged_blocks() const {
+    const StoreUsage usage = store_->get_usage();
+    return (usage.used_bytes + (make_compressed_block_ ? usage.map_bytes : 0)) / kBlockSize;
+  }
+
   Changes choose_changes(size_t earlier_write_count = 0) {
     Changes changes;
     while (random_() % 4 == 0) {
@@ -119,9 +125,9 @@ class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public 
       later_range.first_block = range.first_block + range.block_count + (random_() % 20);
       changes.zeroed_ranges.insert(changes.zeroed_ranges.end(), {range, later_range});
     }
-    while (random_() % 4 != 0 && (store_->get_usage().used_bytes / kBlockSize) +
-                                         earlier_write_count + changes.written_blocks.size() <
-                                     kCapacityBlocks - 200) {
+    while (random_() % 4 != 0 &&
+           count_charged_blocks() + earlier_write_count + changes.written_blocks.size() <
+               kCapacityBlocks - 200) {
       changes.written_blocks.merge(random_() % 2 == 0
                                        ? list_blocks(choose_range(choose_volume(), 100))
                                        : choose_blocks({choose_volume(), 0, span_blocks_}, 30));
