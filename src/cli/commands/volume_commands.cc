@@ -74,7 +74,6 @@ void print_volume_table(const Json& volumes) {
 
 void print_volume_details(const Json& volume) {
   print_volume_table(Json::array({volume}));
-  // A manager of release 0.1.0 reports none of these members.
   Table table{{"UUID", volume.value("uuid", "-")}};
   if (volume.value("compression", "off") != "off") {
     table.push_back(
