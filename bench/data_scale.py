@@ -8,6 +8,7 @@ import argparse
 import array
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import random
 import re
@@ -31,6 +32,7 @@ from speed_scenarios import run_json_command  # noqa: E402
 BLOCK_SIZE = 4096
 WRITE_SIZE = 8 << 20
 WRITER_COUNT = 6
+FILL_STEP_SIZE = 1 << 30
 SHELF_COUNT = 12
 # The fragments, the map and the headroom of 1 TiB need 25 GiB.
 DATA_PER_CAPACITY = 41
@@ -49,6 +51,8 @@ def parse_arguments() -> argparse.Namespace:
         help="repeat it to spread the shelves; the first also has the journals; default: /dev/shm")
     add("--duration", type=parse_positive_integer, default=20, metavar="SECONDS",
         help="of each random load; default: 20")
+    add("--fill-minutes", type=parse_positive_integer, default=600,
+        help="stop the fill after this time, and measure what is mapped; default: 600")
     arguments = parser.parse_args()
     arguments.directory = arguments.directory or [Path("/dev/shm")]
     check_paths(parser, [arguments.binary], arguments.directory)
@@ -85,28 +89,34 @@ def make_blocks(offset: int, length: int) -> bytearray:
     return data
 
 
-def write_share(uri: str, size_bytes: int, writer_index: int) -> None:
+def write_range(uri: str, size_bytes: int, start_offset: int, deadline: float) -> int:
+    """Return the number of bytes written."""
     import nbd
 
+    if time.monotonic() > deadline:
+        return 0
     handle = nbd.NBD()
     handle.connect_uri(uri)
-    for offset in range(writer_index * WRITE_SIZE, size_bytes, WRITER_COUNT * WRITE_SIZE):
+    for offset in range(start_offset, start_offset + size_bytes, WRITE_SIZE):
         handle.pwrite(make_blocks(offset, WRITE_SIZE), offset)
     handle.shutdown()
+    return size_bytes
 
 
-def fill_volume(cluster: Cluster, gateway: Gateway, size_bytes: int) -> str:
+def fill_volume(cluster: Cluster, gateway: Gateway, size_bytes: int, max_seconds: int) -> int:
+    """Return the size of the prefix that is written."""
     start_time = time.monotonic()
     with concurrent.futures.ProcessPoolExecutor(WRITER_COUNT) as executor:
-        writes = [executor.submit(write_share, gateway.get_uri(VOLUME), size_bytes, index)
-                  for index in range(WRITER_COUNT)]
+        writes = [executor.submit(write_range, gateway.get_uri(VOLUME), FILL_STEP_SIZE, offset,
+                                  start_time + max_seconds)
+                  for offset in range(0, size_bytes, FILL_STEP_SIZE)]
         while concurrent.futures.wait(writes, timeout=60).not_done:
             print(f"  {cluster.get_pool()['logical_bytes'] >> 30} GiB", file=sys.stderr, flush=True)
-        for write in writes:
-            write.result()
-    cluster.wait_for_pool(logical_bytes=size_bytes)
-    return (f"{size_bytes / (time.monotonic() - start_time) / (1 << 20):.0f} MiB/s, "
-            f"{cluster.get_pool()['used_bytes'] >> 20} MiB used")
+    sizes = [write.result() for write in writes]
+    cluster.wait_for_pool(logical_bytes=sum(sizes))
+    print(f"fill: {sum(sizes) >> 30} GiB in {cluster.get_pool()['used_bytes'] >> 20} MiB, at "
+          f"{(sum(sizes) >> 20) / (time.monotonic() - start_time):.0f} MiB/s")
+    return sum(itertools.takewhile(bool, sizes))
 
 
 def time_reads(handle: Any, size_bytes: int, count: int) -> list[float]:
@@ -137,12 +147,13 @@ def measure_takeover(cluster: Cluster, handle: Any, size_bytes: int) -> str:
             f"{statistics.median(durations[pause_index + 1:][:100]):.2f} ms for the next 100")
 
 
-def measure_random_load(gateway: Gateway, operation: str, duration_seconds: int) -> str:
+def measure_random_load(gateway: Gateway, size_bytes: int, duration_seconds: int,
+                        operation: str) -> str:
     [job] = run_json_command(
         "fio", "--output-format=json", "--ioengine=nbd", "--time_based", "--group_reporting",
         f"--runtime={duration_seconds}", f"--rw=rand{operation}", "--bs=8k", "--iodepth=32",
         "--numjobs=4", "--norandommap", "--randrepeat=0", "--buffer_pattern=0x01",
-        f"--name={VOLUME}", f"--uri={gateway.get_uri(VOLUME)}")["jobs"]
+        f"--size={size_bytes}", f"--name={VOLUME}", f"--uri={gateway.get_uri(VOLUME)}")["jobs"]
     return (f"{job[operation]['iops']:.0f}/s, "
             f"p99 {job[operation]['clat_ns']['percentile']['99.000000'] / 1e6:.1f} ms")
 
@@ -179,14 +190,16 @@ def main() -> None:
     with exit_on_failure(), start_wide_pair(arguments) as cluster:
         with Gateway(cluster, [cluster.create_volume(VOLUME, size_bytes)]) as gateway:
             print("memory when empty:", describe_memory(cluster))
-            print("fill:", fill_volume(cluster, gateway, size_bytes))
-            print("random reads:", measure_random_load(gateway, "read", arguments.duration))
+            size_bytes = fill_volume(cluster, gateway, size_bytes, 60 * arguments.fill_minutes)
+            run_load = functools.partial(
+                measure_random_load, gateway, size_bytes, arguments.duration)
+            print("random reads:", run_load("read"))
             print("memory:", describe_memory(cluster))
             print("rebuild of one disk:", measure_rebuild(cluster))
             handle = gateway.connect(VOLUME)
             for _ in range(3):
                 print("takeover:", measure_takeover(cluster, handle, size_bytes))
-            print("random writes:", measure_random_load(gateway, "write", arguments.duration))
+            print("random writes:", run_load("write"))
             print("memory:", describe_memory(cluster))
         print("deletion:", measure_deletion(cluster))
 

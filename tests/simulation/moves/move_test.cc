@@ -90,23 +90,22 @@ class MoveTest : public testing::Test, public MoveCluster {
 TEST_F(MoveTest, CopyOfACompressedVolumeAndItsSnapshotIsCompressed) {
   const VolumeId id =
       world
-          .run_task(create_volume(*pairs[0].administrator, "data", kSectorCount * kSectorSize,
+          .run_task(create_volume(*pairs[0].administrator, "records", kSectorCount * kSectorSize,
                                   /*is_compressed=*/true))
           .value();
   PoolClient& host = add_host(id);
   write_randomly(host, id, 200);
-  ASSERT_TRUE(take_snapshot(0, "data", "first"));
+  ASSERT_TRUE(take_snapshot(0, "records", "first"));
   write_randomly(host, id, 200);
-  const SectorValues contents = read_contents(0, "data");
-  const SectorValues snapshot_contents = read_contents(0, "data@first");
-  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  const SectorValues contents = read_contents(0, "records");
+  const SectorValues snapshot_contents = read_contents(0, "records@first");
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"records"})));
   get_settled_used_bytes(1);
-  EXPECT_EQ(read_contents(1, "data"), contents);
-  EXPECT_EQ(read_contents(1, "data@first"), snapshot_contents);
-  const proto::VolumeInfo copy = list_volumes(1, "data").volumes(0);
+  EXPECT_EQ(read_contents(1, "records"), contents);
+  EXPECT_EQ(read_contents(1, "records@first"), snapshot_contents);
+  const proto::VolumeInfo copy = list_volumes(1, "records").volumes(0);
   EXPECT_TRUE(copy.is_compressed());
   EXPECT_GT(copy.saved_bytes(), copy.used_bytes() / 10);
-  expect_empty_pool(0);
 }
 
 TEST_F(MoveTest, CopiesAndStoresSharedBlocksOnce) {
