@@ -15,9 +15,11 @@ constexpr uint64_t kMaxBorrowedCellCount = 64 * kMiB / kBlockSize;
 }  // namespace
 
 void FragmentPacker::add_fragment(ByteSpan fragment, const std::shared_ptr<const void>& owner) {
-  const bool has_same_owner = !fragments_.empty() && fragments_.back().owner == owner;
-  auto last_owner = has_same_owner ? std::move(fragments_.back().owner) : owner;
-  fragments_.push_back({fragment, std::move(last_owner)});
+  if (!fragments_.empty() && fragments_.back().owner == owner) {
+    fragments_.push_back({fragment, std::move(fragments_.back().owner)});
+  } else {
+    fragments_.push_back({fragment, owner});
+  }
   pending_bytes_ += fragment.size();
 }
 
