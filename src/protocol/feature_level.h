@@ -38,6 +38,7 @@ enum class Feature : uint8_t {
   // The store.
   kFamilyRuns = 3,
   kMetadataRedundancy = 4,
+  kPageStamps = 5,
   kLostSectorMasks = 5,  // In location entries.
   kCompression = 5,
   kDataShelves = 5,
@@ -64,6 +65,7 @@ enum class Feature : uint8_t {
   kTokenRevocations = 5,  // In the mailbox record.
   kProtection = 5,  // Deleted volumes, locks, volume groups, schedules and snapshots' origins.
   kRemoteReplication = 5,
+  kCloneSources = 5,
 
   // Moves of volumes and pools.
   kPagedMoves = 3,
