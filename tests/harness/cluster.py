@@ -92,6 +92,10 @@ class Cluster:
             text=True,
             timeout=COMMAND_TIMEOUT_SECONDS,
         )
+        if self.compression and "unknown member 'compression'" in result.stderr:
+            # An older manager has refused the added option, and compresses no volume anyway.
+            return dataclasses.replace(self, compression=None).run(
+                *arguments, expected_status=expected_status)
         if expected_status not in (None, result.returncode):
             raise AssertionError(
                 f"{' '.join(result.args)} exited with status {result.returncode}, expected "

@@ -139,7 +139,7 @@ void add_traffic_options(Command& command, Workload& workload) {
       .set_range(0, 1);
   command
       .add_option("--redundancy", workload.redundancy,
-                  "How well the data compresses: 0 not at all, 40 about 2.8 times, 60 12 times")
+                  "How well the data compresses: 0 not at all, 40 about 2.7 times, 60 12 times")
       .set_range(0, kMaxRedundancy);
   command.add_flag("--sequential", workload.is_sequential, "Each host accesses consecutive blocks");
   command.add_flag("--skewed", workload.is_skewed,

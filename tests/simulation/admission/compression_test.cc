@@ -10,7 +10,7 @@ class CompressedSpaceTest : public AdmissionFixture {
  protected:
   static constexpr uint64_t kCapacity = 32 * kMiB;
   static constexpr uint64_t kWriteSize = 64 * kKiB;
-  static constexpr uint32_t kRedundancy = 40;  // About 2.8 times.
+  static constexpr uint32_t kRedundancy = 40;  // About 2.7 times.
   static constexpr uint32_t kIncompressible = 0;
 
   CompressedSpaceTest()
