@@ -53,6 +53,7 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
       {needs_paged_moves(host_command.move()), Feature::kPagedMoves, "paged moves"},
       {host_command.request_digest() != 0, Feature::kRequestDigests, "request digests"},
       {needs_safe_reverts(host_command.move()), Feature::kSafeReverts, "moves of version 4"},
+      {needs_standby_mappings(host_command.move()), Feature::kStandbyMappings, "standby mappings"},
       {command.has_applied_comparison(), Feature::kRetryRecords, "applied comparisons"},
       {command.has_delivered_replies(), Feature::kRetryRecords, "delivered replies"},
       {access.confirm_partner_path().boot_id() != 0, Feature::kStrictFences,
@@ -125,8 +126,7 @@ Status JournalWriter::append_record(RecordHeader header,
   header.epoch = epoch_;
   Status status = state_.apply_record(ring_.append_record(header, fill_payload, sector_checksums));
   if (header.type == RecordType::kCommand) append_command_result(status);
-  // Under backpressure, larger checkpoints spread their fixed costs over more writes.
-  const uint64_t size_limit = ring_.is_half_full() ? 2 * generation_size_ : generation_size_;
+  const uint64_t size_limit = ring_.is_half_full() ? get_max_generation_size() : generation_size_;
   if (get_generation_size(state_.get_generations().back(), ring_.get_head().offset) >= size_limit) {
     seal_generation();
   }

@@ -12,6 +12,14 @@ bool is_fence_of(const proto::VolumeAccess::Fence& fence, const WriterSession& w
   return get_stored_identity(fence, fence.host_name()).contains(writer.identity);
 }
 
+void mark_moved_registrants(proto::VolumeAccess& access, bool has_moved) {
+  if (!access.has_persistent_reservation()) return;
+  for (auto& registration : *access.mutable_persistent_reservation()->mutable_registrations()) {
+    proto::Registrant& registrant = *registration.mutable_registrant();
+    registrant.set_has_moved(has_moved && !registrant.initiator_port_name().empty());
+  }
+}
+
 }  // namespace
 
 proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) const {
@@ -21,6 +29,7 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
   if (access.persistent_reservation().registrations().empty()) {
     access.clear_persistent_reservation();  // So that a pool below level 3 accepts the volume.
   }
+  mark_moved_registrants(access, /*has_moved=*/false);
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();
   for (auto& writer : *access.mutable_writers()) {
     writer.clear_expired_client_ids();
@@ -35,16 +44,6 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
   }
   for (auto& fence : *access.mutable_fences()) fence.clear_unaffected_client_ids();
   return access;
-}
-
-Status AccessControl::check_movable(const Volume& volume) const {
-  const proto::VolumeAccess access = describe_volume(volume.id());
-  for (const auto& mapping : access.mappings()) {
-    if (!sessions_.has_stock_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
-      continue;
-    return make_pinned_host_error(volume.name(), mapping.host_name(), /*is_connected=*/true);
-  }
-  return {};
 }
 
 Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
@@ -115,11 +114,17 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
       fence.mutable_identity()->clear_controller_mask();
     }
   }
-  restore_volume(volume_id, access);
+  mark_moved_registrants(access, /*has_moved=*/claims_.has_single_writers());
+  adopt_standby_mappings(volume_id, access);
+  replace_volume(volume_id, access);
 }
 
 void AccessControl::restore_volume(VolumeId volume_id, proto::VolumeAccess access) {
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();  // It may be in use.
+  replace_volume(volume_id, access);
+}
+
+void AccessControl::replace_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
   remove_volume(volume_id);
   load_volume(volume_id, access);
   for (const auto& mapping : access.mappings()) assign_luns(mapping.host_name());
