@@ -180,6 +180,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6201](6201-hedging-on-saturated-disks.md) Hedging on saturated disks
 - [6202](6202-a-minimum-rate-for-paced-writes.md) A minimum rate for paced writes
 - [5430](5430-a-full-pool-without-a-shelf.md) A full pool without a shelf
+- [6400](6400-compression.md) Compression
 
 ## Writers and fences
 

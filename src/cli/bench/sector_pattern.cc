@@ -64,9 +64,46 @@ std::optional<SectorLabel> decode_words(ByteSpan data, PatternVersion version,
   return difference == 0 ? std::optional(label) : std::nullopt;
 }
 
+void fill_compressible_sector(const SectorLabel& label, uint32_t redundancy, MutableByteSpan data) {
+  constexpr uint64_t kConstantWord = 0x6f74732072696170;
+  const uint64_t seed = hash_label(PatternVersion::kTable, label) ^ redundancy;
+  store_word(data, 0, seed);
+  store_word(data, 1, (get_table()[1] + seed) ^ label.volume_key);
+  store_word(data, 2, (get_table()[2] + seed) ^ label.sector);
+  store_word(data, 3, (get_table()[3] + seed) ^ label.value);
+  for (size_t index = kHeaderWordCount; index < kWordsPerSector; ++index) {
+    store_word(data, index, kConstantWord);
+  }
+  FastRandom stream(seed);
+  const uint32_t field_count = kMaxRedundancy - redundancy;
+  for (uint32_t field = 0; field < field_count; ++field) {
+    store_word(data, kHeaderWordCount + (field * kMaxRedundancy / field_count),
+               kConstantWord ^ (stream.generate_word() >> 32U));
+  }
+}
+
+std::optional<SectorLabel> decode_compressible_sector(ByteSpan data) {
+  const uint64_t seed = load_word(data, 0);
+  const auto unmask_word = [&](size_t index) {
+    return load_word(data, index) ^ (get_table()[index] + seed);
+  };
+  const SectorLabel label{
+      .volume_key = unmask_word(1), .sector = unmask_word(2), .value = unmask_word(3)};
+  const uint64_t redundancy = seed ^ hash_label(PatternVersion::kTable, label);
+  if (redundancy == 0 || redundancy > kMaxRedundancy) return std::nullopt;
+  std::array<std::byte, kSectorSize> expected{};
+  fill_compressible_sector(label, redundancy, expected);
+  if (std::memcmp(data.data(), expected.data(), kSectorSize) != 0) return std::nullopt;
+  return label;
+}
+
 }  // namespace
 
-void fill_sectors(SectorLabel first_label, MutableByteSpan data) {
+void fill_sectors(SectorLabel first_label, MutableByteSpan data, uint32_t redundancy) {
+  for (; redundancy != 0 && !data.empty(); ++first_label.sector) {
+    fill_compressible_sector(first_label, redundancy, data);
+    data = data.subspan(kSectorSize);
+  }
   const SectorWords table = get_table();  // A copy cannot alias data, so the loop is vectorized.
   for (SectorLabel label = first_label; !data.empty(); ++label.sector) {
     const uint64_t seed = hash_label(PatternVersion::kTable, label);
@@ -87,6 +124,7 @@ std::optional<SectorLabel> decode_sector(ByteSpan sector_data) {
   if (const auto label = decode_words(sector_data, PatternVersion::kTable, get_table(), seed)) {
     return label;
   }
+  if (const auto label = decode_compressible_sector(sector_data)) return label;
   return decode_words(sector_data, PatternVersion::kStream, generate_stream(seed), 0);
 }
 
