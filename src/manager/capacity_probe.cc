@@ -1,6 +1,7 @@
 #include "manager/capacity_probe.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <random>
 

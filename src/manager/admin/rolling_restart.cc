@@ -300,6 +300,7 @@ class ClusterRestart {
 
   [[nodiscard]] Status describe_errors() const {
     std::vector<std::string> messages;
+    messages.reserve(errors_.size());
     for (const auto& [index, error] : errors_) messages.push_back(error.message);
     const auto& [first_index, first_error] = *errors_.begin();
     return make_error(first_error.code, "{}; repair that, and continue with --from {}",

@@ -4,6 +4,7 @@
 #include "manager/capacity_probe.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/routes/move_contents.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
