@@ -27,6 +27,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5204](5204-where-the-time-goes-at-9fa95ba1.md) Where the time goes at 9fa95ba1
 - [5300](5300-two-pairs-on-separate-machines.md) Two pairs on separate machines
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
+- [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
+- [6301](6301-verdicts-among-eighty-controllers.md) Verdicts among eighty controllers
 
 ## Journal and logs
 
@@ -60,6 +62,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5004](5004-the-write-path-and-what-is-left.md) The write path, and what is left
 - [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
 - [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
+- [6002](6002-forwarding-on-a-full-link.md) Forwarding on a full link
 
 ## Ownership, detection and takeover
 
@@ -174,7 +177,10 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5400](5400-block-devices.md) Block devices, spares and unequal disks
 - [5410](5410-moving-a-vote.md) Retiring one of the first three shelves
 - [5420](5420-idle-capacity.md) Rebuild and scrub at the idle capacity
+- [6201](6201-hedging-on-saturated-disks.md) Hedging on saturated disks
+- [6202](6202-a-minimum-rate-for-paced-writes.md) A minimum rate for paced writes
 - [5430](5430-a-full-pool-without-a-shelf.md) A full pool without a shelf
+- [6400](6400-compression.md) Compression
 
 ## Writers and fences
 
@@ -248,6 +254,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5603](5603-labels-host-groups-and-apply.md) Labels, host groups, renames and `apply`
 - [6602](6602-restarting-every-node.md) Restarting every node
 - [6603](6603-balancing.md) Balancing
+- [6801](6801-measuring-a-controllers-capacity.md) Measuring a controller's capacity
 
 ## Snapshots, protection and moves
 
@@ -267,6 +274,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5501](5501-moves-are-copied-by-the-controller.md) The source's controller copies a move's data
 - [5502](5502-change-log-for-replication.md) A change log in memory replaces the comparison of recovery points
 - [5503](5503-replication-state-and-next-steps.md) State of replication, and next steps
+- [6500](6500-moves-under-nvme-and-iscsi-hosts.md) Moves under NVMe and iSCSI hosts
 - [6600](6600-page-stamps-bound-a-comparison.md) Stamps on the map's pages bound a comparison of snapshots
 - [6601](6601-deleted-volumes-clones-and-quotas.md) Moving deleted volumes, refreshing clones, and a remote's quota
 

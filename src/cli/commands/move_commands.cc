@@ -26,6 +26,7 @@ struct MoveArguments {
   uint64_t max_bytes_per_second = 0;
   bool includes_group = false;
   bool skips_wait = false;
+  bool ignores_host_paths = false;
   bool accepts_data_loss = false;
   bool is_destination_stopped = false;
   bool is_json = false;
@@ -41,11 +42,15 @@ std::string format_progress(const Json& move) {
   if (const double limit = get_mebibytes(move, "write_limit_bytes_per_second"); limit > 0) {
     text += fmt::format(", hosts limited to {:.0f} MiB/s", limit);
   }
+  if (const Json hosts = move.value("awaited_hosts", Json::array()); !hosts.empty()) {
+    text += fmt::format(", waiting for a path from host {} to pool {}", format_names(hosts),
+                        move.at("destination").get<std::string>());
+  }
   return text;
 }
 
 void print_move(const Json& move) {
-  const std::string names = format_volume_names(move.at("volumes"));
+  const std::string names = format_names(move.at("volumes"));
   const std::string destination = move.at("destination");
   if (move.at("state") == "finished") {
     fmt::print("moved {} to pool {}: copied {:.1f} MiB, cutover {:.1f} ms\n", names, destination,
@@ -57,6 +62,7 @@ void print_move(const Json& move) {
 
 Result<Json> request_move(const ApiCaller& api, const MoveArguments& arguments, Json body) {
   body["max_bytes_per_second"] = arguments.max_bytes_per_second;
+  if (arguments.ignores_host_paths) body["ignore_host_paths"] = true;
   const Result<Json> started = api.send_request("POST", "/v1/moves", std::move(body));
   if (!started) return started;
   if (started->contains("warning")) print_notice("warning: " + started->value("warning", ""));
@@ -76,8 +82,8 @@ Status list_moves(const ApiCaller& api, const MoveArguments& arguments) {
       api.send_request("GET", "/v1/moves"), arguments.is_json, [](const Json& listing) {
         Table table{{"VOLUMES", "SOURCE", "DESTINATION", "STATE", "COPIED"}};
         for (const Json& move : listing.at("moves")) {
-          table.push_back({format_volume_names(move["volumes"]), move["source"],
-                           move["destination"], move["state"], format_progress(move)});
+          table.push_back({format_names(move["volumes"]), move["source"], move["destination"],
+                           move["state"], format_progress(move)});
         }
         print_table(table);
       });
@@ -133,8 +139,8 @@ Status drain_group(const ApiCaller& api, const MoveArguments& arguments, const J
     errors.push_back(status.error());
     return {};
   }
-  print_notice(fmt::format("moving {} separately: {}", format_volume_names(volume_names),
-                           status.error().message));
+  print_notice(
+      fmt::format("moving {} separately: {}", format_names(volume_names), status.error().message));
   for (const Json& subgroup : subgroups) {
     status = move_group(api, arguments, plan, subgroup, "recorded");
     if (!status && status.error().is_retryable()) return status;
@@ -161,7 +167,7 @@ Status drain_pair(const ApiCaller& api, const MoveArguments& arguments) {
 
 Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
   for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
-    const std::string names = format_volume_names(move->at("volumes"));
+    const std::string names = format_names(move->at("volumes"));
     if (move->at("state") == "cancelled") {
       return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
                         move->at("cancel_reason").get<std::string>());
@@ -176,7 +182,7 @@ Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
   return move;
 }
 
-std::string format_volume_names(const Json& names) {
+std::string format_names(const Json& names) {
   auto printed_names = names.get<std::vector<std::string>>();
   if (names.size() > kMaxPrintedNameCount) {
     printed_names.resize(kMaxPrintedNameCount);
@@ -219,6 +225,9 @@ void add_move_commands(Command& root) {
   for (Command command : {start, drain}) {
     command.add_bandwidth_option("--max-bandwidth", arguments->max_bytes_per_second,
                                  "Bytes per second for the bulk copy; 0 is unlimited");
+    command.add_flag(
+        "--ignore-host-paths", arguments->ignores_host_paths,
+        "Switch after 30 s although an NVMe or iSCSI host lacks a path, and gets errors");
   }
 
   const Command move = root.add_subcommand("move", "List and cancel the moves of `volume move`");
