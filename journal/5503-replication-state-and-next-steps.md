@@ -18,6 +18,8 @@ The copier's profile is flat: 57% kernel, 20% AES-GCM, 12% `memmove`. Each byte 
 
 ## Next steps
 
+Items 1 and 2 are continued in [6604](6604-copier-threads-and-paced-updates.md). Items 3 to 5 are done in [6601](6601-deleted-volumes-clones-and-quotas.md), and item 6 in [6600](6600-page-stamps-bound-a-comparison.md).
+
 1. Run `bench/replication.py lag` on two quiet machines, with pgbench as the load too. An update is sent as one burst, so try pacing it over the interval.
 2. For the first copy, give the copier several threads, or let it read its own pool without a socket.
 3. Let a drain move deleted volumes. One design gives each a reserved name, `deleted.<uuid>`, while it keeps its `deletion`, and moves it with its snapshots' family.

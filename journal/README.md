@@ -254,6 +254,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5603](5603-labels-host-groups-and-apply.md) Labels, host groups, renames and `apply`
 - [6602](6602-restarting-every-node.md) Restarting every node
 - [6603](6603-balancing.md) Balancing
+- [6605](6605-what-a-journal-resize-needs.md) What a resize of the journal needs
 - [6801](6801-measuring-a-controllers-capacity.md) Measuring a controller's capacity
 
 ## Snapshots, protection and moves
@@ -277,6 +278,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6500](6500-moves-under-nvme-and-iscsi-hosts.md) Moves under NVMe and iSCSI hosts
 - [6600](6600-page-stamps-bound-a-comparison.md) Stamps on the map's pages bound a comparison of snapshots
 - [6601](6601-deleted-volumes-clones-and-quotas.md) Moving deleted volumes, refreshing clones, and a remote's quota
+- [6604](6604-copier-threads-and-paced-updates.md) Paced updates, and copier threads that gained nothing
 
 ## Monitoring and operation
 

@@ -45,7 +45,7 @@ class Services {
             runtime, options.memory_budget_bytes,
             Logger(options.pool.get_pool().name, events_.get()).make_event_logger("memory"),
             PoolThreads::get_budget_part_count(threads.get_front_end_count())),
-        copier_(runtime, options.pool, options.core_count, Logger(options.pool.get_pool().name)),
+        copier_(runtime, options.pool, Logger(options.pool.get_pool().name)),
         router_(runtime, options.pool, options.controller_index, *targets_, memory_budget_,
                 {.on_reply =
                      [this](const RequestContext& context, bool is_error) {

@@ -18,8 +18,7 @@ using SenderAssignments = std::map<std::string, SenderAssignment>;  // By replic
 // The senders of one pool, and the connections that they share.
 class SenderSet {
  public:
-  // core_count is that of the controller.
-  SenderSet(Runtime& runtime, const PoolLocator& pool, size_t core_count);
+  SenderSet(Runtime& runtime, const PoolLocator& pool);
 
   // Starts, restarts and stops senders.
   void assign_replications(const SenderAssignments& assignments);
@@ -37,7 +36,6 @@ class SenderSet {
 
   Runtime& runtime_;
   PoolLocator pool_;
-  std::vector<std::unique_ptr<WorkerLoop>> lane_threads_;
   std::shared_ptr<PoolClient> local_client_;
   std::map<std::string, std::shared_ptr<RemoteCluster>> remote_clusters_;  // By remote_record.
   std::map<std::string, RunningSender> senders_;                           // By name.
