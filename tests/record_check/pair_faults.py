@@ -126,7 +126,9 @@ class PairFaults:
 
     def replace_disks(self):
         while self.failed_disks:
-            self.cluster.repeat_command("disk", "replace", self.failed_disks.pop())
+            # A shelf that restarts creates the deleted file, which is rebuilt without a command.
+            self.cluster.repeat_command("disk", "replace", self.failed_disks.pop(),
+                                        final_errors=["is in service"])
 
     def inject_controller_crash(self):
         return self.kill_nodes(self.choose_controller())

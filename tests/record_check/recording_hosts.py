@@ -149,16 +149,18 @@ class RecordingHosts:
 
     def _start_load(self, host, volume, machine, target_path, load_options, environment=None):
         client_id = next(self._client_ids)
+        record_path = self.cluster.record_directory / f"{client_id}.record"
         argument = json.dumps({
-            "record_path": str(self.cluster.record_directory / f"{client_id}.record"),
+            "record_path": str(record_path),
             "client_id": client_id, "history": volume.history, "volume": volume.name,
             "protocol": host.protocol, "host": host.name, "initiator": host.get_initiator(),
             "target_path": str(target_path), "sector_count": volume.size_bytes // SECTOR_SIZE,
             "stride_sectors": self.options.stride_mib * MIB // SECTOR_SIZE, **load_options})
         command = [*self.cluster.get_view(machine).command_prefix, BUILD_DIRECTORY / "record_load",
                    argument]
-        return Client(client_id, host, volume,
-                      self.cluster.start_process(command, "clients", environment))
+        process = self.cluster.start_process(command, "clients", environment)
+        wait_until(record_path.exists, f"client {client_id} handles SIGTERM", interval=0.01)
+        return Client(client_id, host, volume, process)
 
 
 class SnapshotSet:

@@ -37,17 +37,6 @@ bool has_read(const Attempt& attempt) {
   return attempt.outcome == Outcome::kOk && !attempt.runs.empty();
 }
 
-// Returns a write of zeros that ends last among those that start by time, or null.
-const Attempt* find_last_zeroing(const AttemptList& attempts, int64_t time) {
-  const Attempt* last = nullptr;
-  for (const Attempt* attempt : attempts) {
-    if (attempt->start_time > time) break;
-    if (!writes_zeros(*attempt) || !may_write(*attempt)) continue;
-    if (last == nullptr || attempt->end_time > last->end_time) last = attempt;
-  }
-  return last;
-}
-
 struct SnapshotState {
   Interval command;
   std::map<std::string, std::vector<uint64_t>> values;  // By history and sector.
@@ -250,17 +239,28 @@ class RecordChecker {
     }
   }
 
+  // Of the writes of zeros that start by time. Returns 0 if there is none.
+  [[nodiscard]] int64_t get_last_zeroing_end(const AttemptList& attempts, int64_t time) const {
+    int64_t end_time = 0;
+    for (const Attempt* attempt : attempts) {
+      if (attempt->start_time > time) break;
+      if (!writes_zeros(*attempt) || !may_write(*attempt)) continue;
+      end_time = std::max(end_time, get_interval(*attempt).end_time);
+    }
+    return end_time;
+  }
+
   // The snapshot follows the write that read returns, and precedes each later write of the sector.
   void bound_snapshot_time(const Attempt& read, uint64_t sector, const AttemptList& attempts) {
     SnapshotState& snapshot = snapshots_.at(read.client->snapshot);
     const uint64_t value = read.get_value(sector);
-    const Attempt* source = value == 0 ? find_last_zeroing(attempts, snapshot.command.end_time)
-                                       : record_.find_attempt(value);
-    const int64_t source_end_time = source == nullptr ? 0 : get_interval(*source).end_time;
+    const Attempt* source = record_.find_attempt(value);
+    const int64_t source_end_time = source == nullptr
+                                        ? get_last_zeroing_end(attempts, snapshot.command.end_time)
+                                        : get_interval(*source).end_time;
     const std::lock_guard lock(mutex_);
-    if (value != 0 && source != nullptr &&
-        (snapshot.last_included == nullptr ||
-         source->start_time > snapshot.last_included->start_time)) {
+    if (source != nullptr && (snapshot.last_included == nullptr ||
+                              source->start_time > snapshot.last_included->start_time)) {
       snapshot.last_included = source;
     }
     const auto first_later =

@@ -149,6 +149,14 @@ TEST_F(RecordCheckerTest, ReportsASnapshotThatBreaksTheWriteOrder) {
   expect_violation("snapshot-order");
 }
 
+TEST_F(RecordCheckerTest, AcceptsZerosInASnapshotFromTheLaterOfTwoTrims) {
+  add_ordered_writes("8 8");
+  add_client("I 3 T 0 8 1 1\n");
+  add_client("E 2 3\n" + format_attempt(4, 'T', {22, 25}));
+  add_snapshot_scan(5, "8 0 8 2");
+  expect_no_violation();
+}
+
 TEST_F(RecordCheckerTest, ReportsACloneThatDiffersFromItsSnapshot) {
   add_ordered_writes();
   add_snapshot_scan(3, "8 1 8 0");
