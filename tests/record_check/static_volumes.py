@@ -54,9 +54,14 @@ class StaticVolumes:
                     host = self.hosts.create_host(f"{volume.name}-{protocol}", protocol)
                 self.map_volume(host, volume)
                 mappings.append((host, volume))
-        for host, volumes in self.gateway_volumes.items():
-            self.gateways[host] = self.hosts.start_gateway(host, volumes)
+        for host in self.gateway_volumes:
+            self.start_gateway(host)
         self.clients = [self.hosts.start_client(*mapping) for mapping in mappings]
+
+    def start_gateway(self, host):
+        # A pool of the previous release does not store the mapping's option.
+        options = ["--allow-duplicate-writes"] * host.name.endswith("shared")
+        self.gateways[host] = self.hosts.start_gateway(host, self.gateway_volumes[host], *options)
 
     def stop_load(self):
         for client in self.clients:
@@ -97,7 +102,7 @@ class StaticVolumes:
         self.cluster.log(f"{stop_signal.name} to the gateway of {host.name}")
         self.gateways[host].send_signal(stop_signal)
         self.gateways[host].wait()
-        self.gateways[host] = self.hosts.start_gateway(host, self.gateway_volumes[host])
+        self.start_gateway(host)
 
     def restart_client(self, generator):
         client = generator.choice([client for client in self.clients
