@@ -20,6 +20,24 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/process:
+    get:
+      summary: Describe the process of this manager
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/process/restart:
+    post:
+      summary: Begin to check this manager's program file, and then to execute it
+      x-role: operator
+      responses:
+        '200':
+          description: The process before its restart
+          content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/routes:
     get:
       summary: List the routes that this manager serves
@@ -163,6 +181,22 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewClone'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/refresh:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Replace the contents of a clone by another snapshot of its origin
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CloneRefresh'}}}
       responses:
         '200':
           description: Success
@@ -1098,6 +1132,15 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterStatus'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/balance:
+    get:
+      summary: Plan the moves that relieve nearly full pools and overloaded pairs
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/BalancePlan'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/host-paths:
     get:
       summary: The document of `pairstore host paths --json`. See host-paths.md.
@@ -1175,6 +1218,32 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/FailoverResults'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/controllers/{name}/measure:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    post:
+      summary: Saturate a controller, and store its capacity for balancing
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                duration_seconds: {type: integer, minimum: 1, maximum: 10, default: 10}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [capacity_writes_per_second]
+                properties:
+                  capacity_writes_per_second: {type: number}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
@@ -1215,7 +1284,7 @@ components:
                  read_only, limit_exceeded, no_space, unavailable, timeout, internal]
         message: {type: string}
     ClusterStatus:
-      description: The document of `pairstore status --json` (cli.md), with cumulative counters.
+      description: The document of `pairstore status --json` (cli.md), with cumulative counters and without managers.
       type: object
       required: [controllers, shelves, pairs, pools, load, latency_bounds_seconds]
       properties:
@@ -1227,6 +1296,23 @@ components:
           description: The upper bound of each latency bucket but the last.
           type: array
           items: {type: number}
+    BalancePlan:
+      type: object
+      required: [moves, unresolved, notes, pairs, unmeasured_controllers]
+      properties:
+        pairs:
+          description: Before the moves, in 8 KiB writes per second.
+          type: array
+          items: {type: object, required: [name, writes_per_second, capacity_writes_per_second]}
+        unmeasured_controllers: {type: array, items: {type: string}, description: Empty while no pair has a relevant load.}
+        moves:
+          description: Start each with POST /v1/moves.
+          type: array
+          items:
+            type: object
+            required: [volumes, source_pair, source, destination, size_bytes, survivor_load, reason]
+        unresolved: {type: array, items: {type: string}, description: The pools and pairs that no move relieves.}
+        notes: {type: array, items: {type: string}, description: The pairs that are left out.}
     EventList:
       type: object
       required: [events, errors]
@@ -1295,7 +1381,9 @@ components:
         name: {type: string}
         uuid: {type: string, format: uuid, description: 'Never reused, and unchanged by a move'}
         size_bytes: {type: integer, format: int64, minimum: 0}
-        used_bytes: {type: integer, format: int64, minimum: 0}
+        used_bytes: {type: integer, format: int64, minimum: 0, description: 'As stored'}
+        logical_bytes: {type: integer, format: int64, minimum: 0, description: 'used_bytes before compression'}
+        compression: {type: string, enum: ['auto', 'off']}
         reserved: {type: boolean}
         pool: {type: string}
         home_owner: {type: string}
@@ -1333,6 +1421,14 @@ components:
           properties:
             name: {type: string}
             role: {type: string, enum: [source, demoted, replica]}
+        origin:
+          type: object
+          description: What a clone was created or last refreshed from.
+          required: [name, uuid, time]
+          properties:
+            name: {type: string}
+            uuid: {type: string, format: uuid}
+            time: {type: string, format: date-time}
         deleted: {type: string, format: date-time, description: Only in a deleted volume}
         retained_until: {type: string, format: date-time, description: Only in a deleted volume}
     VolumeList:
@@ -1373,6 +1469,9 @@ components:
         from: {type: string, description: A pair. The request fails if the volumes are in another.}
         to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
         max_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        ignore_host_paths:
+          type: boolean
+          description: The cutover waits at most 30 s for the paths of NVMe and iSCSI hosts.
     Move:
       type: object
       additionalProperties: false
@@ -1389,6 +1488,10 @@ components:
         copied_bytes: {type: integer, format: int64, minimum: 0}
         total_bytes: {type: integer, format: int64, minimum: 0}
         write_limit_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        awaited_hosts:
+          type: array
+          items: {type: string}
+          description: Up to 20 hosts without a path to the destination, for which the cutover waits
         cutover_ms: {type: number}
         cancel_reason: {type: string}
         warning: {type: string, description: 'Only from the request that begins the move'}
@@ -1423,6 +1526,7 @@ components:
         controller: {type: string, description: 'A home owner, pair or pool to use'}
         shared: {type: boolean}
         reserved: {type: boolean, description: 'Guarantee space for the whole size'}
+        compression: {type: string, enum: ['auto', 'off'], description: 'Default: auto, or off for a reserved volume'}
         beside: {type: string, description: 'A volume whose pool to use'}
     Reservation:
       type: object
@@ -1586,6 +1690,24 @@ components:
       required: [name]
       properties:
         name: {type: string}
+    CloneRefresh:
+      type: object
+      additionalProperties: false
+      required: [from]
+      properties:
+        from: {type: string, description: VOLUME@SNAPSHOT}
+        through: {type: string, description: 'If that is in another pool: an unmodified clone of it that was moved to this one'}
+        force: {type: boolean, description: Fences the writers.}
+        dry_run: {type: boolean, description: Only checks that the snapshot is of the origin.}
+    Process:
+      type: object
+      required: [name, version, start_id, failed_restart_count, restart_failure]
+      properties:
+        name: {type: string}
+        version: {type: string}
+        start_id: {type: string, description: Changes with each restart.}
+        failed_restart_count: {type: integer, description: Restarts whose startup check has failed.}
+        restart_failure: {type: string, description: The error of the last of those.}
     VolumeDeletion:
       type: object
       additionalProperties: false
@@ -1728,6 +1850,7 @@ components:
       additionalProperties: false
       properties:
         rotate: {type: boolean, description: Revokes the previous credential.}
+        quota_bytes: {type: integer, minimum: 0, description: 'For each pool. 0 is no limit, and the default keeps it.'}
         pairs: {type: array, items: {type: string}, description: 'The pairs to list, by default all.'}
     RemoteCredential:
       type: object
@@ -1766,6 +1889,7 @@ components:
             properties:
               name: {type: string}
               can_send_here: {type: boolean, description: This cluster has issued a credential.}
+              quota_bytes: {type: integer, minimum: 0, description: Of that credential. 0 is no limit.}
               can_receive: {type: boolean, description: This cluster has added its credential.}
               tls: {oneOf: [{type: boolean}, {enum: [null]}]}
               pools: {type: array, items: {type: string}}

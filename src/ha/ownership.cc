@@ -6,6 +6,7 @@
 
 #include "ha/spare_space_request.h"
 #include "pool/moves/import_suspension.h"
+#include "pool/store_cipher.h"
 #include "protocol/disks.pb.h"
 #include "store/stripes/array_state.h"
 
@@ -127,6 +128,7 @@ Task<Status> Ownership::open_store() {
           .logger = node_.logger.make_event_logger("disk"),
           .request_checkpoint = [this] { request_checkpoint(); },
           .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
+          .make_cipher = make_cipher_factory(get_pool_key(node_, mailbox_.get_record()).value()),
       });
   return store_->open(mailbox_.get_record().store_root());
 }

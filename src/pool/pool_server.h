@@ -66,6 +66,7 @@ class PoolServer {
     persistent_reservations_.set_unit_reservation_query(std::move(is_unit_reserved));
   }
 
+  void set_move_path_query(MovePathQuery query) { move_queries_.set_path_query(std::move(query)); }
   void set_copy_job_executor(CopyJobExecutor executor) {
     move_queries_.set_copy_job_executor(std::move(executor));
   }
@@ -76,6 +77,7 @@ class PoolServer {
   [[nodiscard]] Duration get_checkpoint_running_time() const {
     return checkpointer_.get_running_time();
   }
+  [[nodiscard]] bool is_pacing_writes() const { return scheduler_.is_pacing_writes(); }
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
   [[nodiscard]] proto::PoolSpace describe_space() const { return space_reporter_.describe_space(); }

@@ -38,7 +38,9 @@ enum class Feature : uint8_t {
   // The store.
   kFamilyRuns = 3,
   kMetadataRedundancy = 4,
+  kPageStamps = 5,
   kLostSectorMasks = 5,  // In location entries.
+  kCompression = 5,
   kDataShelves = 5,
   kUnequalDisks = 5,   // Disks with different extent counts.
   kAdaptiveRates = 5,  // The default rates of the rebuild and the scrub are "auto".
@@ -63,12 +65,14 @@ enum class Feature : uint8_t {
   kTokenRevocations = 5,  // In the mailbox record.
   kProtection = 5,  // Deleted volumes, locks, volume groups, schedules and snapshots' origins.
   kRemoteReplication = 5,
+  kCloneSources = 5,
 
   // Moves of volumes and pools.
   kPagedMoves = 3,
   kSafeReverts = 4,
   kPagedAccess = 4,
   kManualGiveback = 4,
+  kStandbyMappings = 5,  // Moves under NVMe and iSCSI hosts.
 };
 
 constexpr FeatureLevel get_required_level(Feature feature) { return std::to_underlying(feature); }

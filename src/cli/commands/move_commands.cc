@@ -7,6 +7,7 @@
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/idle_hosts.h"
+#include "cli/commands/move_progress.h"
 #include "cli/output.h"
 #include "protocol/move_rules.h"
 
@@ -25,19 +26,11 @@ struct MoveArguments {
   uint64_t max_bytes_per_second = 0;
   bool includes_group = false;
   bool skips_wait = false;
+  bool ignores_host_paths = false;
   bool accepts_data_loss = false;
   bool is_destination_stopped = false;
   bool is_json = false;
 };
-
-std::string format_names(const Json& names) {
-  auto printed_names = names.get<std::vector<std::string>>();
-  if (names.size() > kMaxPrintedNameCount) {
-    printed_names.resize(kMaxPrintedNameCount);
-    printed_names.back() += fmt::format(" and {} more", names.size() - kMaxPrintedNameCount);
-  }
-  return absl::StrJoin(printed_names, ",");
-}
 
 double get_mebibytes(const Json& move, const char* key) {
   return move.at(key).get<double>() / kMiB;
@@ -48,6 +41,10 @@ std::string format_progress(const Json& move) {
                                  get_mebibytes(move, "total_bytes"));
   if (const double limit = get_mebibytes(move, "write_limit_bytes_per_second"); limit > 0) {
     text += fmt::format(", hosts limited to {:.0f} MiB/s", limit);
+  }
+  if (const Json hosts = move.value("awaited_hosts", Json::array()); !hosts.empty()) {
+    text += fmt::format(", waiting for a path from host {} to pool {}", format_names(hosts),
+                        move.at("destination").get<std::string>());
   }
   return text;
 }
@@ -63,25 +60,9 @@ void print_move(const Json& move) {
   }
 }
 
-Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
-  for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
-    const std::string names = format_names(move->at("volumes"));
-    if (move->at("state") == "cancelled") {
-      return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
-                        move->at("cancel_reason").get<std::string>());
-    }
-    if (poll_count % kPollsPerNotice == 0) {
-      print_notice(fmt::format("moving {}: {}", names, format_progress(*move)));
-    }
-    std::this_thread::sleep_for(kMovePollInterval);
-    move = api.send_request("GET", make_resource_path("moves", move->at("id").get<std::string>()));
-    if (!move) move.error().message += "; the move is not cancelled, see `pairstore move list`";
-  }
-  return move;
-}
-
 Result<Json> request_move(const ApiCaller& api, const MoveArguments& arguments, Json body) {
   body["max_bytes_per_second"] = arguments.max_bytes_per_second;
+  if (arguments.ignores_host_paths) body["ignore_host_paths"] = true;
   const Result<Json> started = api.send_request("POST", "/v1/moves", std::move(body));
   if (!started) return started;
   if (started->contains("warning")) print_notice("warning: " + started->value("warning", ""));
@@ -122,12 +103,14 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
                     "no pool reports a move of '{}'; see `pairstore move list`", arguments.name);
 }
 
+Json make_group_body(const Json& volume_names, const char* scope_name) {
+  if (volume_names.size() <= kMaxSentNameCount) return {{"volumes", volume_names}};
+  return {{"volumes", Json::array({volume_names.front()})}, {"with_group", scope_name}};
+}
+
 Status move_group(const ApiCaller& api, const MoveArguments& arguments, const Json& plan,
                   const Json& volume_names, const char* scope_name) {
-  Json body{{"volumes", volume_names}};
-  if (volume_names.size() > kMaxSentNameCount) {
-    body = {{"volumes", Json::array({volume_names.front()})}, {"with_group", scope_name}};
-  }
+  Json body = make_group_body(volume_names, scope_name);
   // A manager whose plan lacks "pair" rejects "from".
   if (plan.contains("pair")) body["from"] = plan.at("pair");
   return print_response(request_move(api, arguments, body), /*is_json=*/false, print_move);
@@ -182,6 +165,42 @@ Status drain_pair(const ApiCaller& api, const MoveArguments& arguments) {
 
 }  // namespace
 
+Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
+  for (int poll_count = 1; move && move->at("state") != "finished"; ++poll_count) {
+    const std::string names = format_names(move->at("volumes"));
+    if (move->at("state") == "cancelled") {
+      return make_error(ErrorCode::kCancelled, "the move of {} was cancelled: {}", names,
+                        move->at("cancel_reason").get<std::string>());
+    }
+    if (poll_count % kPollsPerNotice == 0) {
+      print_notice(fmt::format("moving {}: {}", names, format_progress(*move)));
+    }
+    std::this_thread::sleep_for(kMovePollInterval);
+    move = api.send_request("GET", make_resource_path("moves", move->at("id").get<std::string>()));
+    if (!move) move.error().message += "; the move is not cancelled, see `pairstore move list`";
+  }
+  return move;
+}
+
+std::string format_names(const Json& names) {
+  auto printed_names = names.get<std::vector<std::string>>();
+  if (names.size() > kMaxPrintedNameCount) {
+    printed_names.resize(kMaxPrintedNameCount);
+    printed_names.back() += fmt::format(" and {} more", names.size() - kMaxPrintedNameCount);
+  }
+  return absl::StrJoin(printed_names, ",");
+}
+
+Status move_volume_group(const ApiCaller& api, const Json& volume_names,
+                         const std::string& pair_name, const std::string& destination_name,
+                         uint64_t max_bytes_per_second) {
+  Json body = make_group_body(volume_names, "possible");
+  body["from"] = pair_name;
+  body["to"] = destination_name;
+  const MoveArguments arguments{.max_bytes_per_second = max_bytes_per_second};
+  return print_response(request_move(api, arguments, body), /*is_json=*/false, print_move);
+}
+
 void add_move_commands(Command& root) {
   const auto arguments = std::make_shared<MoveArguments>();
   const auto add_command = [&](Command parent, const std::string& name,
@@ -206,6 +225,9 @@ void add_move_commands(Command& root) {
   for (Command command : {start, drain}) {
     command.add_bandwidth_option("--max-bandwidth", arguments->max_bytes_per_second,
                                  "Bytes per second for the bulk copy; 0 is unlimited");
+    command.add_flag(
+        "--ignore-host-paths", arguments->ignores_host_paths,
+        "Switch after 30 s although an NVMe or iSCSI host lacks a path, and gets errors");
   }
 
   const Command move = root.add_subcommand("move", "List and cancel the moves of `volume move`");

@@ -6,6 +6,7 @@
 #include "ha/mirror/forwarding_backoff.h"
 #include "ha/mirror/log_request_sender.h"
 #include "ha/node_context.h"
+#include "runtime/adaptive_timeout.h"
 #include "runtime/latency_estimator.h"
 
 namespace pairstore {
@@ -94,6 +95,12 @@ class DiskLogWriter {
   // True if one of the two shelves that are written has a much higher latency than the other.
   [[nodiscard]] bool has_slow_shelf() const;
   [[nodiscard]] size_t find_slowest_shelf() const;
+  // Returns the time after which a write is unusually late.
+  [[nodiscard]] Duration get_write_timeout() const;
+  void record_write_latency(Duration latency);
+  // True if writes spend most of their time in queues, such as that of a full link.
+  [[nodiscard]] bool is_queueing() const;
+  [[nodiscard]] bool has_backlog() const;
   void check_for_lagging_shelf();
   // Sends the data of each forwarded write that is older than timeout.
   void supply_late_data(Duration timeout);
@@ -144,9 +151,13 @@ class DiskLogWriter {
   // The fastest shelf's offset at the last check. A majority should have reached it by the next.
   uint64_t leading_offset_ = 0;
   LatencyEstimator write_latency_;
+  AdaptiveTimeout backlog_timeout_;  // Of the writes while is_queueing().
+  TimePoint queue_expiry_time_;      // Until then, backlog_timeout_ applies.
+  Duration min_write_latency_ = Duration::max();
   std::vector<LatencyEstimator> shelf_latencies_;  // By shelf.
   TimePoint next_comparison_time_;                 // Until then, has_slow_shelf() starts no hedge.
   uint64_t last_transfer_id_ = 0;
+  bool is_second_source_next_ = false;  // The parts of a group have the same source.
   ForwardingBackoff forwarding_backoff_;
   std::unique_ptr<Timer> lag_timer_;
 };

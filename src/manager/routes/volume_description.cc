@@ -38,6 +38,12 @@ void add_protection(const proto::VolumeProtection& protection, Json& description
         {"name", protection.replication().name()},
         {"role", format_replication_role(protection.replication().role())}};
   }
+  if (protection.has_clone_source()) {
+    const proto::CloneSource& source = protection.clone_source();
+    description["origin"] = {{"name", source.name()},
+                             {"uuid", Uuid::from_bytes(source.uuid()).value_or(Uuid()).to_text()},
+                             {"time", format_unix_seconds(source.unix_seconds())}};
+  }
   add_label_description(protection.labels(), description);
   for (const proto::HostGroupMapping& mapping : protection.host_groups()) {
     description["host_groups"].push_back(
@@ -76,7 +82,9 @@ Json describe_volume(const LocatedVolume& volume) {
       {"name", volume.info.name()},
       {"uuid", format_volume_uuid(volume.info.identity())},
       {"size_bytes", volume.info.size_bytes()},
-      {"used_bytes", volume.info.used_bytes()},
+      {"used_bytes", volume.info.used_bytes() - volume.info.saved_bytes()},
+      {"logical_bytes", volume.info.used_bytes()},
+      {"compression", volume.info.is_compressed() ? "auto" : "off"},
       {"reserved", limits.is_reserved()},
       {"pool", volume.pool.get_pool().name},
       {"home_owner", get_home_owner(volume.pool)},

@@ -48,6 +48,8 @@ class Scheduler {
   // While paused, nothing is journaled.
   void set_paused(bool is_paused);
 
+  // True if writes have recently waited for the checkpoints. A backlog alone delays none.
+  [[nodiscard]] bool is_pacing_writes() const;
   // Returns the volumes whose limits have recently yielded to a stock host.
   [[nodiscard]] std::vector<VolumeId> list_yielding_volumes() const;
 
@@ -77,7 +79,9 @@ class Scheduler {
   std::optional<Attempt> check_journal(const QueuedRequest& request, bool is_overtaking,
                                        bool is_bulk);
   AdmissionResult execute_request(const QueuedRequest& request, const RequestCost& cost);
-  void charge_pacers(uint64_t size_bytes, bool is_bulk);
+  // Returns the bytes per second below which pacing must not fall after this request, or 0.
+  [[nodiscard]] uint64_t get_min_rate(const RequestContext& context) const;
+  void charge_pacers(uint64_t size_bytes, bool is_bulk, uint64_t min_bytes_per_second);
   void remove_from_windows(const RequestContext& context, const RequestCost& cost);
 
   void start_waiting_requests();
@@ -95,6 +99,7 @@ class Scheduler {
   VolumeLoads loads_;
   JournalPacer pacer_;
   JournalPacer bulk_pacer_;  // For the bulk writes of volumes with a lighter neighbour.
+  std::optional<TimePoint> pacing_end_time_;  // Of the last delay by either pacer.
   bool is_paused_ = false;
   bool is_retry_due_ = false;
 

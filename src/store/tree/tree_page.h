@@ -64,7 +64,7 @@ struct TreePage {
   uint32_t level;  // 0 for a leaf.
   uint32_t child_count;
   uint32_t entry_count;
-  uint32_t reserved;
+  uint32_t stamp;  // TreeState::stamp when it was written, so no page below it has a higher one.
   std::array<TreeEntry, kPageSlotCount> slots;
 
   [[nodiscard]] EntrySpan get_children() const { return std::span(slots).first(child_count); }
@@ -87,6 +87,7 @@ enum class BlockKind : uint8_t {
   kLocationPage = 3,
   kOwnershipPage = 4,
   kDeadBlockPage = 5,
+  kPackedData = 6,  // With a CellDirectory instead of a key.
 };
 
 inline BlockTag make_block_tag(BlockKind kind, TreeKey key = {}) {

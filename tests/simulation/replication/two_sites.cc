@@ -72,10 +72,11 @@ testing::AssertionResult WriteHistory::check_contents(const GroupContents& conte
 }
 
 SimulatedSite::SimulatedSite(World& world, std::string name, size_t pair_count,
-                             uint64_t capacity_bytes)
+                             uint64_t capacity_bytes, uint32_t core_count)
     : world_(world), name_(std::move(name)) {
   for (size_t index = 0; index < pair_count; ++index) {
-    pairs.emplace_back(world, fmt::format("{}{}", name_, index), capacity_bytes, 8 * kMiB, name_);
+    pairs.emplace_back(world, fmt::format("{}{}", name_, index), capacity_bytes, 8 * kMiB, name_,
+                       core_count);
   }
 }
 
@@ -220,10 +221,11 @@ void SimulatedSite::wait_until_in_sync() {
   EXPECT_TRUE(is_in_sync());
 }
 
-TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes)
+TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes,
+                   uint32_t core_count, bool is_compressed)
     : world(seed),
-      east(world, "east", pairs_per_site, capacity_bytes),
-      west(world, "west", pairs_per_site, capacity_bytes) {
+      east(world, "east", pairs_per_site, capacity_bytes, core_count),
+      west(world, "west", pairs_per_site, capacity_bytes, core_count) {
   spdlog::set_level(spdlog::level::err);
   visit_links([this](Machine& first, Machine& second) {
     world.get_network().get_conditions(first, second).delay = {39ms, 41ms};
@@ -233,8 +235,8 @@ TwoSites::TwoSites(uint64_t seed, size_t pairs_per_site, uint64_t capacity_bytes
   east.add_remote(west, west.export_remote("east"));
   west.add_remote(east, east.export_remote("west"));
   for (const char* name : kReplicatedNames) {
-    EXPECT_TRUE(world.run_task(
-        create_volume(east.get_client(), name, kReplicatedSectorCount * kSectorSize)));
+    EXPECT_TRUE(world.run_task(create_volume(east.get_client(), name,
+                                             kReplicatedSectorCount * kSectorSize, is_compressed)));
   }
   world.run_for(6s);  // Until a rollback keeps all of that.
 }
