@@ -43,7 +43,7 @@ def parse_options():
     add("--sizes", type=int, nargs="+", default=[2, 8, 16], help="of the volumes, in MiB")
     add("--stride-mib", type=int, default=0, help="spread the data over large sparse volumes")
     add("--volume-option", action="append", default=[], help="for `volume create`")
-    add("--mobile", nargs="*", choices=PROTOCOLS, default=PROTOCOLS[:2] * 2, metavar="PROTOCOL",
+    add("--mobile", nargs="*", choices=PROTOCOLS, default=PROTOCOLS, metavar="PROTOCOL",
         help="one for each volume that is moved, cloned, restored and resized")
     add("--commands", action="store_true", help="limit, resize, clone, map and rotate under load")
     add("--full-pool", action="store_true", help="accept ENOSPC, except on reserved volumes")

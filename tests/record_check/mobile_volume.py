@@ -5,6 +5,7 @@ import random
 import signal
 
 from harness.units import MIB
+from harness.waiting import wait_until
 from record_check.recording_hosts import ABSENCE_ERRORS, SECTOR_SIZE, SnapshotSet, Volume
 
 
@@ -35,9 +36,12 @@ class MobileVolume:
         self.cluster.repeat_command("volume", "map", self.volume.name, self.host.name)
         if self.host.protocol == "nbd":
             self.gateway = self.hosts.start_gateway(self.host, [self.volume], "--reset")
-        self.client = self.hosts.start_client(self.host, self.volume)
+        self.client = self.hosts.start_client(self.host, self.volume, is_mobile=True)
 
     def stop_load(self):
+        # A move that ends without a connected host changes the volume's subsystem.
+        if self.host.protocol == "nvme":
+            wait_until(self.end_move, f"{self.volume.name} is not moving", 150, interval=0.5)
         self.client.process.terminate()
         self.client.wait_for_exit()
         if self.gateway:
@@ -55,6 +59,10 @@ class MobileVolume:
 
     def cancel_move(self):
         self.cluster.attempt_command("move", "cancel", self.volume.name)
+
+    def end_move(self):
+        self.cancel_move()
+        return self.volume.name not in str(self.cluster.query_json("move", "list")["moves"])
 
     def limit_volume(self):
         self.cluster.repeat_command("volume", "limit", self.volume.name,

@@ -20,6 +20,7 @@ EXTENT_SIZE = MIB // 2  # kExtentSectorCount of load/workload.cc.
 DRAIN_TIMEOUT_SECONDS = 200
 # The NVMe and iSCSI initiators have no flow control, and fused commands take two entries.
 MAX_QUEUE_DEPTH = 60
+ANY_LUN = 2**32 - 1  # kNoUnit of load/connection.h.
 ABSENCE_ERRORS = ("not exist", "no snapshot", "no volume")
 
 
@@ -59,6 +60,7 @@ class RecordingHosts:
         self.cluster, self.options = cluster, cluster.options
         self.killed_client_ids = set()
         self._client_ids = itertools.count(1)
+        self._portals = {"nvme": {}, "iscsi": {}}  # The target of each address.
         self._random = random.Random(self.options.seed)
 
     def get_path(self, host, suffix):
@@ -109,19 +111,26 @@ class RecordingHosts:
                 for subsystem in self.cluster.query_json("nvme", "list")["subsystems"]
                 if subsystem["nqn"] == device["nqn"] for address in subsystem["addresses"]]
 
-    def update_paths(self, host, volume):
-        path = self.get_path(host, "new-paths")
-        path.write_text("".join("{} {} {}\n".format(*entry)
-                                for entry in self.list_paths(host, volume)))
-        return path.rename(self.get_path(host, "paths"))
+    def write_paths(self, host, volume, is_mobile):
+        """A mobile volume gets paths to all pools, whose static hosts have been started."""
+        paths = self.list_paths(host, volume)
+        portals = self._portals[host.protocol]
+        portals |= {address: target for address, target, _ in paths}
+        if is_mobile:
+            paths = [(address, *(paths[0][1:] if host.protocol == "nvme" else (target, ANY_LUN)))
+                     for address, target in portals.items()]
+        path = self.get_path(host, "paths")
+        path.write_text("".join("{} {} {}\n".format(*entry) for entry in paths))
+        return path
 
-    def start_client(self, host, volume, **load_options):
+    def start_client(self, host, volume, is_mobile=False, **load_options):
         generator, options = self._random, self.options
         if options.host_faults and generator.random() < 0.5:
             load_options |= {"request_timeout_ms": generator.choice([150, 600]),
                              "drop_period_ms": 4000}
         suffix = {"native": "toml", "nbd": "sock"}.get(host.protocol)
-        target_path = self.get_path(host, suffix) if suffix else self.update_paths(host, volume)
+        target_path = (self.get_path(host, suffix) if suffix
+                       else self.write_paths(host, volume, is_mobile))
         depth = options.depth or generator.choice([8, 16, 32])
         host_table = tomllib.loads(self.get_path(host, "toml").read_text())["host"]
         return self._start_load(host, volume, host.get_machine(), target_path, {

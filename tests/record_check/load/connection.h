@@ -37,6 +37,8 @@ struct Command {
   std::condition_variable changed;
 };
 
+inline constexpr uint32_t kNoUnit = UINT32_MAX;
+
 // Thread-safe, with one thread that receives.
 class Connection {
  public:
@@ -67,6 +69,8 @@ class Connection {
 
   // Held around messages that must be adjacent, or sent in the order of their sequence numbers.
   std::recursive_mutex send_mutex;
+  // The NSID or LUN for requests, or kNoUnit while the path is not usable.
+  std::atomic<uint32_t> unit = 0;
   uint64_t max_data_size = 8192;  // Of one PDU to the target.
   uint32_t command_number = 1;    // iSCSI's CmdSN.
   std::atomic<uint32_t> status_number = 0;

@@ -24,13 +24,15 @@ class IscsiProtocol : public PathProtocol {
     connection->set_timeout(5);
     if (!connection->is_open() || !log_in(*connection, context)) return;
     connection->set_timeout(0);
+    connection->unit = context.path.unit;
     PingQueue pings;
     const std::jthread receiver([&] {
       while (receive_response(*connection, pings)) continue;
       connection->close_socket();
     });
     // A send can block behind a write, so it must delay neither the receiver nor the timeout.
-    const std::jthread prober([&] { probe_path(*connection, context.path.unit, pings); });
+    const std::jthread prober(
+        [&] { probe_path(*connection, context.path.unit == kNoUnit, pings); });
     context.serve_requests(connection, [&] { return connection->get_silence_us() < 3'000'000; });
     if (context.stop_token.stop_requested()) {
       Command logout;
@@ -135,6 +137,7 @@ class IscsiProtocol : public PathProtocol {
         return Outcome::kLost;
       default:
         if (status == 0x02072707) return Outcome::kNoSpace;
+        if (status == 0x02052500) return Outcome::kLost;  // The path no longer has the LUN.
         record_.append_failure(fmt::format("SCSI status and sense {:#010x}", status));
         return Outcome::kError;
     }
@@ -264,8 +267,23 @@ class IscsiProtocol : public PathProtocol {
     }
   }
 
+  static void discover_lun(Connection& connection) {
+    MessageBytes list(256);
+    Command command{.data = list};
+    connection.add_command(command);
+    MessageBytes header =
+        make_header(kScsiCommand, kFinal | kSimpleTask | kReadFlag, 0, command.tag);
+    header.put_big(20, 4, list.size())
+        .put_byte(32, 0xA0)
+        .put_big(38, 4, list.size());  // REPORT LUNS
+    send_pdu(connection, std::move(header));
+    if (connection.wait_for_status(command, {}, std::chrono::seconds(1)) != 0) return;
+    const uint64_t list_size = list.get_big(0, 4);
+    connection.unit = list_size == 0 ? kNoUnit : list.get_big(list_size, 2) & 0x3FFF;
+  }
+
   // Answers pings, and each second sends one and TEST UNIT READY, as iscsid and multipathd do.
-  static void probe_path(Connection& connection, uint32_t lun, PingQueue& pings) {
+  static void probe_path(Connection& connection, bool discovers_lun, PingQueue& pings) {
     for (uint32_t step = 0; connection.is_open(); ++step) {
       std::unique_lock lock(pings.mutex);
       const std::vector<MessageBytes> replies = std::exchange(pings.replies, {});
@@ -275,7 +293,10 @@ class IscsiProtocol : public PathProtocol {
         const uint32_t tag = Connection::kFirstReservedTag + step;
         send_pdu(connection,
                  make_header(kImmediate | kNopOut, kFinal, 0, tag).put_big(20, 4, kNoTag));
-        send_pdu(connection, make_header(kScsiCommand, kFinal | kSimpleTask, lun, tag + 1));
+        if (discovers_lun) discover_lun(connection);
+        if (const uint32_t lun = connection.unit; lun != kNoUnit) {
+          send_pdu(connection, make_header(kScsiCommand, kFinal | kSimpleTask, lun, tag + 1));
+        }
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }

@@ -17,7 +17,7 @@ struct LoadOptions {
   std::string volume;
   std::string host;
   // The host file, the gateway's socket, or a file with a line "IP:PORT TARGET NSID_OR_LUN" for
-  // each path. That file is read again every 50 ms.
+  // each path.
   std::string target_path;
   std::string initiator;  // The NQN or IQN.
   bool is_read_only = false;

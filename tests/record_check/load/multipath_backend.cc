@@ -9,26 +9,32 @@ using std::chrono::milliseconds;
 
 MultipathBackend::MultipathBackend(const LoadOptions& options, const RecordWriter& record,
                                    std::unique_ptr<PathProtocol> protocol)
-    : options_(options),
-      record_(record),
-      protocol_(std::move(protocol)),
-      path_follower_([this](const std::stop_token& stop_token) { follow_paths(stop_token); }) {}
+    : options_(options), record_(record), protocol_(std::move(protocol)) {
+  for (const PathAddress& path : list_paths()) {
+    path_threads_.emplace_back(
+        [this, path, index = path_threads_.size() + 1](const std::stop_token& stop_token) {
+          run_path(stop_token, path, index);
+        });
+  }
+}
 
 Outcome MultipathBackend::execute_request(Request& request) {
   const Route route = wait_for_route();
   const Outcome outcome = protocol_->execute_request(*route.connection, route.unit, request);
   if (outcome != Outcome::kLost) return outcome;
   const std::lock_guard lock(mutex_);
-  if (!routes_.empty() && routes_.front().connection == route.connection) {
-    routes_.splice(routes_.end(), routes_, routes_.begin());
-  }
+  const auto entry = std::ranges::find(connections_, route.connection);
+  if (entry != connections_.end()) connections_.splice(connections_.end(), connections_, entry);
   return outcome;
 }
 
 MultipathBackend::Route MultipathBackend::wait_for_route() {
   for (;; std::this_thread::sleep_for(milliseconds(5))) {
     const std::lock_guard lock(mutex_);
-    if (!routes_.empty() && routes_.front().connection->is_open()) return routes_.front();
+    for (const auto& connection : connections_) {
+      const uint32_t unit = connection->unit;
+      if (connection->is_open() && unit != kNoUnit) return {connection, unit};
+    }
   }
 }
 
@@ -38,23 +44,6 @@ std::vector<PathAddress> MultipathBackend::list_paths() const {
   std::ifstream input(options_.target_path);
   for (PathAddress path; input >> path.address >> path.target >> path.unit;) paths.push_back(path);
   return paths;
-}
-
-void MultipathBackend::follow_paths(const std::stop_token& stop_token) {
-  using PathThread = std::pair<PathAddress, std::jthread>;
-  std::list<PathThread> threads;
-  for (uint32_t path_count = 0; !stop_token.stop_requested();) {
-    const std::vector<PathAddress> paths = list_paths();
-    threads.remove_if(
-        [&](const PathThread& entry) { return std::ranges::count(paths, entry.first) == 0; });
-    for (const PathAddress& path : paths) {
-      if (std::ranges::count(threads, path, &PathThread::first) > 0) continue;
-      threads.emplace_back(path, [this, path, index = ++path_count](const std::stop_token& token) {
-        run_path(token, path, index);
-      });
-    }
-    std::this_thread::sleep_for(milliseconds(50));
-  }
 }
 
 void MultipathBackend::run_path(const std::stop_token& stop_token, const PathAddress& path,
@@ -77,7 +66,7 @@ void MultipathBackend::serve_requests(const PathContext& context,
           : get_time_us() + std::random_device()() % (2000 * options_.drop_period_ms);
   record_.append_note(fmt::format("path {} is up", context.path.address));
   std::unique_lock lock(mutex_);
-  const auto route = routes_.insert(routes_.end(), {connection, context.path.unit});
+  const auto entry = connections_.insert(connections_.end(), connection);
   lock.unlock();
   while (connection->is_open() && !context.stop_token.stop_requested() &&
          get_time_us() < drop_time && is_healthy()) {
@@ -85,7 +74,7 @@ void MultipathBackend::serve_requests(const PathContext& context,
   }
   record_.append_note(fmt::format("path {} is down", context.path.address));
   lock.lock();
-  routes_.erase(route);
+  connections_.erase(entry);
 }
 
 }  // namespace pairstore::record_check

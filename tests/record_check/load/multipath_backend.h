@@ -9,11 +9,9 @@
 namespace pairstore::record_check {
 
 struct PathAddress {
-  bool operator==(const PathAddress&) const = default;
-
   std::string address;
   std::string target;
-  uint32_t unit = 0;  // The NSID or LUN.
+  uint32_t unit = 0;  // The NSID or LUN. kNoUnit selects the only LUN that the target reports.
 };
 
 // What a protocol gets to run one connection of a path.
@@ -21,7 +19,7 @@ struct PathContext {
   const PathAddress& path;
   uint32_t path_index = 0;  // Unique in the process.
   std::stop_token stop_token;
-  // Carries requests on the connection until it closes, the path is removed, the connection's
+  // Carries requests on the connection until it closes, the client stops, the connection's
   // lifetime ends, or the function, which is called every 10 ms, returns false.
   std::function<void(const std::shared_ptr<Connection>&, const std::function<bool()>&)>
       serve_requests;
@@ -53,7 +51,7 @@ class MultipathBackend : public Backend {
   };
 
   [[nodiscard]] std::vector<PathAddress> list_paths() const;
-  void follow_paths(const std::stop_token& stop_token);
+
   void run_path(const std::stop_token& stop_token, const PathAddress& path, uint32_t path_index);
   void serve_requests(const PathContext& context, const std::shared_ptr<Connection>& connection,
                       const std::function<bool()>& is_healthy);
@@ -63,8 +61,8 @@ class MultipathBackend : public Backend {
   const RecordWriter& record_;
   std::unique_ptr<PathProtocol> protocol_;
   std::mutex mutex_;
-  std::list<Route> routes_;  // The first is the active one.
-  std::jthread path_follower_;
+  std::list<std::shared_ptr<Connection>> connections_;  // In the order of preference.
+  std::vector<std::jthread> path_threads_;
 };
 
 }  // namespace pairstore::record_check

@@ -1,5 +1,5 @@
-// An NVMe/TCP host with one I/O queue per path. It ignores the ANA log, and tries the next path
-// after any status without Do Not Retry.
+// An NVMe/TCP host with one I/O queue per path. It uses the paths that the ANA log reports as
+// optimized, and retries after any status without Do Not Retry.
 #include "record_check/load/multipath_backend.h"
 
 namespace pairstore::record_check {
@@ -33,7 +33,14 @@ class NvmeProtocol : public PathProtocol {
     }
     Queue queue(context.path.address);
     if (!connect_queue(queue, context.path, 1, controller_id)) return;
-    admin.event_reader = std::jthread([&] { read_events(admin); });
+    queue.connection->unit = kNoUnit;
+    admin.event_reader = std::jthread(
+        [this, &admin, connection = queue.connection, namespace_id = context.path.unit] {
+          do {
+            connection->unit = is_namespace_optimized(admin, namespace_id) ? namespace_id : kNoUnit;
+          } while (wait_for_event(admin));
+          admin.connection->close_socket();
+        });
     int64_t keep_alive_time = 0;
     context.serve_requests(queue.connection, [&] {
       if (get_time_us() > keep_alive_time) {
@@ -78,6 +85,7 @@ class NvmeProtocol : public PathProtocol {
     kWriteZeroes = 8,
     kDatasetManagement = 9,
     kGetLogPage = 2,
+    kIdentify = 6,
     kSetFeatures = 9,
     kAsyncEventRequest = 0x0C,
     kKeepAlive = 0x18,
@@ -90,6 +98,8 @@ class NvmeProtocol : public PathProtocol {
   static constexpr uint64_t kQueueCountFeature = 7;
   static constexpr uint64_t kEventFeature = 0x0B;
   static constexpr uint64_t kNamespaceAndAnaEvents = 0x900;
+  static constexpr uint64_t kAnaLog = 0x0C;
+  static constexpr uint8_t kOptimizedState = 1;
   static constexpr uint64_t kDeallocate = 4;
   static constexpr uint64_t kStatusCodeMask = 0x7FF;
   static constexpr uint64_t kDoNotRetry = 0x4000;
@@ -161,7 +171,8 @@ class NvmeProtocol : public PathProtocol {
   }
 
   static void send_command(Connection& connection, uint32_t tag, const NvmeCommand& command) {
-    const bool is_in_capsule = command.opcode != kRead && !command.data.empty() &&
+    // An odd opcode transfers data to the controller.
+    const bool is_in_capsule = (command.opcode & 1) != 0 && !command.data.empty() &&
                                command.data.size() <= kMaxInCapsuleSize;
     const auto data = command.data.first(is_in_capsule ? command.data.size() : 0);
     MessageBytes header(72);
@@ -204,15 +215,35 @@ class NvmeProtocol : public PathProtocol {
     return std::nullopt;
   }
 
-  // Reading an event's log page enables the next event of its type.
-  void read_events(const Queue& admin) const {
+  // Returns zeros after a failure.
+  [[nodiscard]] MessageBytes read_log_page(const Queue& admin, uint64_t page_id) const {
     MessageBytes page(4096);
-    while (const auto event =
-               execute_admin_command(admin, {kAsyncEventRequest}, std::chrono::hours(24))) {
-      const uint64_t page_id = *event >> 16 & 0xFF;
-      execute_admin_command(
-          admin, {kGetLogPage, UINT32_MAX, {(page.size() / 4 - 1) << 16 | page_id}, page});
+    execute_admin_command(admin,
+                          {kGetLogPage, UINT32_MAX, {(page.size() / 4 - 1) << 16 | page_id}, page});
+    return page;
+  }
+
+  // Reading an event's log page enables the next event of its type.
+  [[nodiscard]] bool wait_for_event(const Queue& admin) const {
+    const auto event = execute_admin_command(admin, {kAsyncEventRequest}, std::chrono::hours(24));
+    if (event) std::ignore = read_log_page(admin, *event >> 16 & 0xFF);
+    return event.has_value();
+  }
+
+  // Also identifies the namespace, if the path has it, because a move waits for that.
+  [[nodiscard]] bool is_namespace_optimized(const Queue& admin, uint32_t namespace_id) const {
+    MessageBytes page = read_log_page(admin, kAnaLog);
+    size_t offset = 16;
+    for (uint64_t group_count = page.get_little(8, 2); group_count > 0; --group_count) {
+      const bool is_optimized = page.at(offset + 16) == kOptimizedState;
+      const size_t end_offset = offset + 32 + 4 * page.get_little(offset + 4, 4);
+      for (offset += 32; offset < end_offset; offset += 4) {
+        if (page.get_little(offset, 4) != namespace_id) continue;
+        execute_admin_command(admin, {kIdentify, namespace_id, {}, page});
+        return is_optimized;
+      }
     }
+    return false;
   }
 
   static NvmeCommand make_range_command(Opcode opcode, uint32_t unit, const Request& request,
