@@ -103,7 +103,7 @@ class IsolatedCluster:
     def get_view(self, machine=OPERATOR_MACHINE, host_file=None):
         return Cluster(self.directory, binary=self.binaries.get(machine, BINARY),
                        command_prefix=self.network.machines[machine].command_prefix,
-                       host_file=host_file)
+                       host_file=host_file, compression=None)
 
     def attempt_command(self, *arguments):
         """Return the error message, which is empty after a success."""
