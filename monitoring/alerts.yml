@@ -170,7 +170,7 @@ groups:
         expr: max by (job, pair, pool) (pairstore_pool_headroom_low) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Overwrites of compressed volumes in {{ $labels.pool }} have used half of their headroom."
+          summary: "Overwrites of compressed volumes in {{ $labels.pool }} have used most of their headroom."
 
       - alert: PairstoreManyVolumesDeleted
         expr: >

@@ -323,7 +323,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, pool: p}
             exp_annotations:
-              summary: "Overwrites of compressed volumes in p have used half of their headroom."
+              summary: "Overwrites of compressed volumes in p have used most of their headroom."
       - {alertname: PairstorePoolFull, eval_time: 4m, exp_alerts: []}
       - {alertname: PairstoreLimitYielding, eval_time: 4m, exp_alerts: []}
       - alertname: PairstorePoolFull

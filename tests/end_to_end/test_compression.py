@@ -66,7 +66,7 @@ def test_full_pool_is_reported_and_read_after_key_rotation_restart_and_check(
     pool, volume = get_pool(cluster), cluster.run_json("volume", "show", "data")
     assert volume["logical_bytes"] == count * WRITE_SIZE
     assert volume["used_bytes"] == pool["used_bytes"]
-    assert pool["reserved_bytes"] == pool["headroom_bytes"] == CAPACITY // 10
+    assert pool["reserved_bytes"] == pool["headroom_bytes"] == CAPACITY // 8
     assert not pool["headroom_low"]
     assert "COMPRESSION" in cluster.run("volume", "show", "data").stdout
 
@@ -74,7 +74,7 @@ def test_full_pool_is_reported_and_read_after_key_rotation_restart_and_check(
         return random.Random(index).randbytes(WRITE_SIZE)
 
     expanded_count = write_until_refused(handle, make_random_data)
-    assert expanded_count * WRITE_SIZE >= CAPACITY // 10
+    assert expanded_count * WRITE_SIZE >= CAPACITY // 8
     wait_until(lambda: get_pool(cluster)["headroom_low"])
     wait_until(lambda: "of headroom left" in cluster.run("status").stdout)
 

@@ -6,6 +6,8 @@
 #include "manager/moves/concurrency.h"
 #include "manager/moves/image_plan.h"
 #include "manager/moves/mapped_hosts.h"
+#include "protocol/feature_level.h"
+#include "protocol/volume_rules.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -19,6 +21,8 @@ constexpr Duration kMaxWaitWithoutReclaim = std::chrono::seconds(5);
 constexpr size_t kMaxCachedBytes = 32 * kMiB;
 // The images' copied offsets are stored after a comparison that brings the copy to this size.
 constexpr uint64_t kMinStepBytes = 64 * kMiB;
+// For the destination's headroom, and for the writes that await its checkpoint at their full size.
+constexpr double kStoredSizeMargin = 1.25;
 
 // Waits while the destination frees the deleted images of an earlier round, until it has enough.
 Task<Result<uint64_t>> read_free_bytes(MoveContext& context, uint64_t required_bytes,
@@ -94,6 +98,11 @@ class ImageBuilder {
         co_await read_free_bytes(context_, required_bytes, !existing_images_.empty());
     if (!free_bytes) co_return forward_error(free_bytes);
     if (required_bytes > *free_bytes) {
+      const Result<uint64_t> saved_bytes = co_await estimate_saved_bytes();
+      if (!saved_bytes) co_return forward_error(saved_bytes);
+      required_bytes -= *saved_bytes;
+    }
+    if (required_bytes > *free_bytes) {
       co_return make_error(ErrorCode::kNoSpace,
                            "pool {} has {} bytes free, and the move needs {} more; free space "
                            "there or choose another destination",
@@ -103,6 +112,37 @@ class ImageBuilder {
     proto::MoveCommand command;
     command.set_reserve_space(required_bytes);
     co_return co_await context_.destination.execute_command(command);
+  }
+
+  // Returns how much less than their size the copies will probably take in the destination, if each
+  // compresses as its volume does in the source. Writes use up a reservation at their full size, so
+  // one that omits this does not last, and must not be what a reserved volume depends on.
+  Task<Result<uint64_t>> estimate_saved_bytes() {
+    const auto images = std::views::values(images_);
+    if (std::ranges::any_of(images, get_reserved_size) ||
+        std::ranges::none_of(images, &MoveItem::is_compressed, &MoveImage::item)) {
+      co_return 0;
+    }
+    const auto listing = co_await context_.destination.send_query(make_list_moves_query());
+    if (!listing) co_return forward_error(listing);
+    if (!supports_feature(*listing, Feature::kCompression)) co_return 0;
+    std::map<std::string, uint64_t> sizes_by_volume;
+    for (const auto& [item_id, size] : copy_sizes_) {
+      const std::string& name = images_.at(item_id).item().name();
+      sizes_by_volume[std::string(split_snapshot_name(name).first)] += size;
+    }
+    double saved_bytes = 0;
+    for (const auto& entry : sizes_by_volume) {
+      const auto found = co_await context_.source.get_client().query_volumes(entry.first);
+      if (!found) co_return forward_error(found);
+      if (found->volumes().empty() || found->volumes(0).used_bytes() == 0) continue;
+      const proto::VolumeInfo& volume = found->volumes(0);
+      const double stored_share = 1 - (static_cast<double>(volume.saved_bytes()) /
+                                       static_cast<double>(volume.used_bytes()));
+      saved_bytes +=
+          static_cast<double>(entry.second) * std::max(0.0, 1 - (kStoredSizeMargin * stored_share));
+    }
+    co_return static_cast<uint64_t>(saved_bytes);
   }
 
   Task<Status> measure_copy(const MoveImage& image) {

@@ -21,8 +21,10 @@ Result<proto::QueryResult> query_movable_contents(Manager& manager, const PoolLo
 }
 
 uint64_t estimate_moved_bytes(const proto::VolumeInfo& volume) {
-  if (is_snapshot_name(volume.name())) return volume.exclusive_bytes();
-  return volume.limits().is_reserved() ? volume.size_bytes() : volume.used_bytes();
+  if (is_snapshot_name(volume.name()))
+    return volume.exclusive_bytes() - volume.saved_exclusive_bytes();
+  return volume.limits().is_reserved() ? volume.size_bytes()
+                                       : volume.used_bytes() - volume.saved_bytes();
 }
 
 }  // namespace pairstore

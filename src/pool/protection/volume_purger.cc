@@ -36,7 +36,10 @@ std::vector<const Volume*> list_entry_sources(const VolumeCatalog& catalog,
 
 uint64_t VolumePurger::count_purgeable_bytes() const {
   uint64_t used_bytes = 0;
-  for (const VolumeId id : get_deleted_ids()) used_bytes += pool_.store.get_volume_used_bytes(id);
+  for (const VolumeId id : get_deleted_ids()) {
+    used_bytes += pool_.store.get_family_size(id).estimate_stored_bytes(
+        pool_.store.get_volume_used_bytes(id));
+  }
   return used_bytes;
 }
 

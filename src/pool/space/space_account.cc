@@ -19,9 +19,9 @@ constexpr Duration kMaxReclaimWait = std::chrono::seconds(5);
 // A refused reservation can be repeated once the measurement of a large volume has finished.
 constexpr Duration kCandidateMeasurementDuration = std::chrono::hours(1);
 
-// The headroom is at most this part of the capacity. Replaced blocks that the map has yet to free
-// take up to a third of that.
-constexpr uint64_t kHeadroomDivisor = 10;
+// The headroom is at most this part of the capacity. Under random overwrites, the replaced blocks
+// that the map has yet to free take almost half of it, so it is low only once 3/8 are left.
+constexpr uint64_t kHeadroomDivisor = 8;
 
 // An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
 constexpr uint64_t kHoleEntrySize = 64;
@@ -364,7 +364,7 @@ uint64_t SpaceAccount::get_headroom_bytes() const {
 
 bool SpaceAccount::is_headroom_low() const {
   const uint64_t max_expansion_bytes = get_max_expansion_bytes();
-  return get_headroom_bytes() < get_full_headroom_bytes(max_expansion_bytes) / 2 &&
+  return get_headroom_bytes() < get_full_headroom_bytes(max_expansion_bytes) * 3 / 8 &&
          std::cmp_greater(max_expansion_bytes, get_balance_bytes() + get_expansion_limit_bytes());
 }
 

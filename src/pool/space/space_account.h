@@ -72,7 +72,7 @@ class SpaceAccount {
   }
   // Returns what is left of the headroom.
   [[nodiscard]] uint64_t get_headroom_bytes() const;
-  // True if less than half of it is left, and expansion can take more than that.
+  // True if less than 3/8 of it are left, and expansion can take more than that.
   [[nodiscard]] bool is_headroom_low() const;
   [[nodiscard]] uint64_t get_free_bytes() const;
   // See VolumePurger.

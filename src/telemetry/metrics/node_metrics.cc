@@ -173,7 +173,7 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   metrics.add_gauge("pool_headroom_bytes",
                     "Space that is left for overwrites of compressed blocks.",
                     space.headroom_bytes());
-  metrics.add_gauge("pool_headroom_low", "1 if overwrites have taken half of the headroom.",
+  metrics.add_gauge("pool_headroom_low", "1 if overwrites have taken most of the headroom.",
                     space.is_headroom_low());
   metrics.add_gauge("pool_provisioned_bytes", "Total size of the volumes.",
                     static_cast<double>(status.provisioned_sector_count()) * kSectorSize);

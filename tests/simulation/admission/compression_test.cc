@@ -22,8 +22,8 @@ class CompressedSpaceTest : public AdmissionFixture {
         .value();
   }
 
-  static Bytes make_data(uint64_t offset, uint32_t redundancy) {
-    Bytes data(kWriteSize);
+  static Bytes make_data(uint64_t offset, uint32_t redundancy, size_t size = kWriteSize) {
+    Bytes data(size);
     fill_sectors({.sector = offset / kSectorSize, .value = 1}, data, redundancy);
     return data;
   }
@@ -68,7 +68,7 @@ TEST_F(CompressedSpaceTest, FullPoolHoldsMoreThanItsCapacityAndCanBeOverwritten)
   EXPECT_GT(size, 2 * kCapacity);
   const proto::PoolStatus status = get_settled_status();
   EXPECT_EQ(status.used_bytes() + status.space().saved_bytes(), size);
-  EXPECT_EQ(status.space().headroom_bytes(), kCapacity / 10);
+  EXPECT_EQ(status.space().headroom_bytes(), kCapacity / 8);
   const proto::VolumeInfo info =
       world_.run_task(client_.query_volumes("filler")).value().volumes(0);
   EXPECT_EQ(info.used_bytes(), size);
@@ -80,7 +80,15 @@ TEST_F(CompressedSpaceTest, FullPoolHoldsMoreThanItsCapacityAndCanBeOverwritten)
     const uint64_t offset = random.draw_below(size / kWriteSize) * kWriteSize;
     ASSERT_GT(write_data(filler_id_, offset, offset + 1, kRedundancy), offset);
   }
-  EXPECT_FALSE(get_settled_status().space().is_headroom_low());
+  // Single blocks leave the most replaced entries in the map.
+  for (int count = 1; count <= 12'000; ++count) {
+    const uint64_t offset = random.draw_below(size / kBlockSize) * kBlockSize;
+    ASSERT_TRUE(world_.run_task(
+        write_volume(client_, filler_id_, offset, make_data(offset, kRedundancy, kBlockSize))));
+    if (count % 2000 == 0) {
+      EXPECT_FALSE(get_settled_status().space().is_headroom_low());
+    }
+  }
   expect_data(filler_id_, 0, size, kRedundancy);
 }
 
@@ -94,9 +102,9 @@ TEST_F(CompressedSpaceTest, HeadroomEndsAfterItsAlertAndOnlyForCompressedThinVol
   const uint64_t size = write_data(filler_id_, 0, kGiB, kRedundancy);
   EXPECT_FALSE(get_settled_status().space().is_headroom_low());
 
-  ASSERT_EQ(write_data(filler_id_, 0, kCapacity / 8, kIncompressible), kCapacity / 8);
+  ASSERT_EQ(write_data(filler_id_, 0, 5 * kMiB, kIncompressible), 5 * kMiB);
   EXPECT_TRUE(get_settled_status().space().is_headroom_low());
-  const uint64_t expanded_size = write_data(filler_id_, kCapacity / 8, size, kIncompressible);
+  const uint64_t expanded_size = write_data(filler_id_, 5 * kMiB, size, kIncompressible);
   EXPECT_LT(expanded_size, size);
   EXPECT_EQ(get_settled_status().space().headroom_bytes(), 0);
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
+#include "cli/bench/sector_pattern.h"
 #include "simulation/moves/move_cluster.h"
 
 namespace pairstore::simulation {
@@ -86,6 +87,32 @@ class MoveTest : public testing::Test, public MoveCluster {
   VolumeId volume_id_ = add_volume("data");
   PoolClient& host_ = add_host(volume_id_);
 };
+
+TEST_F(MoveTest, VolumeMovesToAPoolThatHoldsItOnlyCompressed) {
+  constexpr uint64_t kSize = 32 * kMiB;  // Twice the capacity of the last pair.
+  PoolClient& client = *pairs[0].administrator;
+  const VolumeId id =
+      world.run_task(create_volume(client, "records", kSize, /*is_compressed=*/true)).value();
+  const auto write_data = [&](uint32_t redundancy) {
+    for (uint64_t offset = 0; offset < kSize; offset += kMiB) {
+      Bytes data(kMiB);
+      fill_sectors({.sector = offset / kSectorSize, .value = 1}, data, redundancy);
+      ASSERT_TRUE(world.run_task(write_volume(client, id, offset, std::move(data))));
+    }
+    get_settled_used_bytes(0);
+  };
+  write_data(/*redundancy=*/30);  // 16 MiB as stored.
+  const auto refusal = complete_move(begin_move(0, 2, {"records"}));
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("the move needs"));
+
+  write_data(/*redundancy=*/45);  // 10 MiB as stored.
+  ASSERT_TRUE(complete_move(begin_move(0, 2, {"records"})));
+  EXPECT_LT(get_settled_used_bytes(2), kSize / 3);
+  const SectorRange range{list_volumes(2, "records").volumes(0).id(), 0, kSize / kSectorSize};
+  EXPECT_EQ(world.run_task(read_sectors(*pairs[2].administrator, range)).value(),
+            SectorValues(range.sector_count, 1));
+}
 
 TEST_F(MoveTest, CopyOfACompressedVolumeAndItsSnapshotIsCompressed) {
   const VolumeId id =
