@@ -56,3 +56,33 @@ The headroom is inside the capacity, and not in the 1/32 beyond it, which checkp
 
 The worker decrypts and compresses one block in 63 of each volume, until one shrinks. Only then does the volume's data of that batch go to the encoders for compression.
 A state that lasts between checkpoints would save the samples, but would miss the first batch after each change. Small batches are sampled in full.
+
+## Results
+
+[space.md](../docs/space.md#what-it-saves-and-costs) has the table. With data that LZ4 compresses 2.7 times, a stored byte holds 2.48, the mixed load keeps 95 to 101% of its rate, and the p99 is 0.9 to 1.2 times that without compression.
+Incompressible data keeps 98 to 107% of the mixed rate, and 94 to 101% of one volume's write rate, which is within the spread between runs.
+
+**Pure writes to one volume reach only 67 to 74%.** That has not been profiled. The likely cause: the worker waits for a batch's compression, an estimated 25 ms, before it collects garbage and writes the map, whereas uncompressed stripes are sent during those steps.
+The next step is to compress checkpoint N + 1 while N is written, and to add the keys to the headers afterwards. It needs no change of the format.
+
+## What the first version got wrong
+
+An independent check found no lost data, and three smaller faults:
+
+| Finding | Change |
+|---|---|
+| Hidden entries took 6.4% of a full pool under random 4 KiB overwrites. I had estimated 3.5%, so the alert at half of a 10% headroom flapped without any expansion. | The headroom is 1/8, and the alert comes with 3/8 of it left. |
+| A volume of 160 MiB, stored in 21, could not move to a pool of 64. | A move whose logical size does not fit needs 1.25 times the stored size. |
+| A partial trim of a compressed block fails once the headroom has ended. | Documented. |
+
+## Data size
+
+[store.md](../docs/store.md#scale-on-real-processes) compares 100 GiB with 464 GiB. **1 TiB was not reached:** the shared machine gave the fill 270 to 450 MiB/s, and it had to stop for other work.
+The owner's loop took 45 s of CPU for about 90 GiB, so an idle machine should need about 10 minutes.
+
+The pause and the cold reads do not grow, and the rebuild grows with the stored bytes. Two things grew faster, in single runs under different load, and neither is explained:
+
+- The deletion took 9.5 times as long for 4.6 times the data.
+- The owner's memory beyond its map cache grew from 334 to 1,058 MiB. A page with its reference counts is a little over 4 KiB, so the allocator's size class may explain a fifth of that.
+
+Removing a segment erases all its dead marks in one checkpoint. That is up to 14 entries for 64 cells of ordinary fragments, against one without compression, and will matter with segments of many GiB.
