@@ -238,6 +238,7 @@ class CompressedDamageTest : public DamageFixture {
   void expect_exact_loss_report() {
     run_background_work();
     std::vector<SectorMask> reported;
+    reported.reserve(kRange.block_count);
     for (uint64_t index = 0; index < kRange.block_count; ++index) {
       reported.push_back(get_reported_sectors(1, index));
     }
