@@ -13,8 +13,6 @@ class ThreadLoadPolicy {
   enum class Action : uint8_t { kKeep, kPassToNext, kPassToPrevious };
 
   static constexpr Duration kOverloadWindow = std::chrono::milliseconds(10);
-  // In a row. Fewer are the writes of one checkpoint, or a time in which the thread had no core.
-  static constexpr int kMinOverloadedWindowCount = 5;
   static constexpr Duration kUnderloadWindow = std::chrono::milliseconds(500);
 
   [[nodiscard]] bool is_due(TimePoint now) const {
@@ -26,11 +24,8 @@ class ThreadLoadPolicy {
     const Window current{now, busy_time};
     if (std::exchange(short_window_, current).get_busy_share(current) >= kOverloadShare) {
       long_window_ = current;
-      overloaded_window_count_ = std::min(overloaded_window_count_ + 1, kMinOverloadedWindowCount);
-      return overloaded_window_count_ == kMinOverloadedWindowCount ? Action::kPassToNext
-                                                                   : Action::kKeep;
+      return Action::kPassToNext;
     }
-    overloaded_window_count_ = 0;
     if (now - long_window_.start_time < kUnderloadWindow) return Action::kKeep;
     return std::exchange(long_window_, current).get_busy_share(current) < kUnderloadShare
                ? Action::kPassToPrevious
@@ -53,7 +48,6 @@ class ThreadLoadPolicy {
 
   Window short_window_;
   Window long_window_;
-  int overloaded_window_count_ = 0;
 };
 
 }  // namespace pairstore

@@ -19,23 +19,10 @@ size_t count_actions(int busy_percent, ThreadLoadPolicy::Action action) {
 
 TEST(ThreadLoadPolicyTest, PassesConnectionsOnlyUnderHighOrLowLoad) {
   using enum ThreadLoadPolicy::Action;
-  EXPECT_EQ(count_actions(95, kPassToNext), 201 - ThreadLoadPolicy::kMinOverloadedWindowCount);
+  EXPECT_EQ(count_actions(95, kPassToNext), 200);
   EXPECT_EQ(count_actions(80, kKeep), 200);
   EXPECT_EQ(count_actions(35, kKeep), 200);
   EXPECT_EQ(count_actions(20, kPassToPrevious), 4);
-}
-
-TEST(ThreadLoadPolicyTest, KeepsConnectionsThroughShortOverloads) {
-  ThreadLoadPolicy policy;
-  Duration busy_time{};
-  for (int window = 1; window <= 200; ++window) {
-    if (window % ThreadLoadPolicy::kMinOverloadedWindowCount != 0) {
-      busy_time += ThreadLoadPolicy::kOverloadWindow;
-    }
-    ASSERT_EQ(
-        policy.choose_action(TimePoint(window * ThreadLoadPolicy::kOverloadWindow), busy_time),
-        ThreadLoadPolicy::Action::kKeep);
-  }
 }
 
 }  // namespace
