@@ -177,8 +177,10 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5400](5400-block-devices.md) Block devices, spares and unequal disks
 - [5410](5410-moving-a-vote.md) Retiring one of the first three shelves
 - [5420](5420-idle-capacity.md) Rebuild and scrub at the idle capacity
+- [6200](6200-what-does-not-raise-the-capacity.md) What does not raise a survivor's capacity
 - [6201](6201-hedging-on-saturated-disks.md) Hedging on saturated disks
 - [6202](6202-a-minimum-rate-for-paced-writes.md) A minimum rate for paced writes
+- [6203](6203-quiet-figures-of-full-pools-and-disks.md) Quiet figures of full pools and of the disk
 - [5430](5430-a-full-pool-without-a-shelf.md) A full pool without a shelf
 - [6400](6400-compression.md) Compression
 
