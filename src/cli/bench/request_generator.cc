@@ -1,6 +1,7 @@
 #include "cli/bench/request_generator.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "cli/bench/traffic_shape.h"
 
@@ -23,9 +24,7 @@ class RequestGenerator {
         random_(context_.runtime.generate_random()),
         schedule_(workload_.requests_per_second * rate_share, workload_.burst_factor),
         timer_(context_.runtime.create_timer([this] { send_due_requests(); })),
-        slots_(workload_.queue_depth),
         next_block_(random_.generate_below(host.get_volume().block_count)) {
-    for (Slot& slot : slots_) free_slots_.push_back(&slot);
     if (workload_.is_open_loop()) next_arrival_ = start_time_ + schedule_.generate_arrival(random_);
   }
 
@@ -44,6 +43,10 @@ class RequestGenerator {
     bool precedes_write = false;
   };
 
+  [[nodiscard]] bool is_queue_full() const {
+    return free_slots_.empty() && slots_.size() == workload_.queue_depth;
+  }
+
   void send_due_requests() {
     const TimePoint now = context_.runtime.get_time();
     const TimePoint end_time = start_time_ + workload_.duration;
@@ -51,7 +54,7 @@ class RequestGenerator {
       if (free_slots_.size() == slots_.size()) std::exchange(on_finish_, nullptr)(true);
       return;
     }
-    while (!free_slots_.empty()) {
+    while (!is_queue_full()) {
       if (!workload_.is_open_loop()) {
         send_new_request(now);
       } else if (next_arrival_ <= now) {
@@ -72,6 +75,7 @@ class RequestGenerator {
   }
 
   void send_new_request(TimePoint intended_time) {
+    if (free_slots_.empty()) free_slots_.push_back(&slots_.emplace_back());
     Slot& slot = *free_slots_.back();
     free_slots_.pop_back();
     const bool is_write = random_.generate_fraction() >= workload_.read_fraction;
@@ -101,7 +105,7 @@ class RequestGenerator {
         send_request(slot, now);
         return;
       }
-      if (free_slots_.empty()) last_full_time_ = now;
+      if (is_queue_full()) last_full_time_ = now;
     }
     free_slots_.push_back(&slot);
     timer_->start({});
@@ -129,7 +133,8 @@ class RequestGenerator {
   FastRandom random_;
   ArrivalSchedule schedule_;
   std::unique_ptr<Timer> timer_;
-  std::vector<Slot> slots_;
+  // Grows on demand: the page faults of all slots would delay the first requests.
+  std::deque<Slot> slots_;
   std::vector<Slot*> free_slots_;
   uint64_t next_block_;
   TimePoint next_arrival_;
