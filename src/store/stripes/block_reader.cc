@@ -18,7 +18,7 @@ constexpr int kMaxSilencePerLatency = 8;
 // On saturated disks many reads are late, and each reconstruction delays the others. So late reads
 // of disks that still answer add at most 3% to the reads, after a burst of 256.
 constexpr uint32_t kDirectReadsPerHedgeRead = 32;
-constexpr uint32_t kMaxHedgeCredit = 256 * kDirectReadsPerHedgeRead;
+constexpr uint32_t kMaxHedgeDebt = 256 * kDirectReadsPerHedgeRead;
 
 struct LocatedRead {
   const SegmentPointer* segment;
@@ -152,7 +152,6 @@ BlockReader::BlockReader(Clock& clock, const SegmentMap& segments, Recovery reco
       segments_(segments),
       recovery_(recovery),
       should_cancel_waiting_reads_(std::move(should_cancel_waiting_reads)),
-      hedge_credit_(kMaxHedgeCredit),
       deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
@@ -222,7 +221,7 @@ void BlockReader::start_run(Run new_run) {
     run.reconstruction = reconstruct_run(run_id, run);
     if (!is_readable || !disk.queue.is_read_sample_due()) return;
   }
-  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
+  if (hedge_debt_ > 0) --hedge_debt_;
   disk.queue.read(
       run.segment->get_disk_offset(run.column, run.first_row), run.cells.size() * kBlockSize,
       [this, run_id](const Result<ByteSpan>& result) { handle_direct_read(run_id, result); });
@@ -264,8 +263,8 @@ void BlockReader::hedge_lagging_runs() {
 
 bool BlockReader::try_charge_late_run(const Run& run) {
   const uint32_t cost = (run.segment->column_count - 1) * kDirectReadsPerHedgeRead;
-  if (hedge_credit_ < cost || !run.is_late()) return false;
-  hedge_credit_ -= cost;
+  if (hedge_debt_ + cost > kMaxHedgeDebt || !run.is_late()) return false;
+  hedge_debt_ += cost;
   return true;
 }
 
@@ -278,17 +277,20 @@ Task<> BlockReader::reconstruct_run(RunId run_id, Run& run) {
   bool has_tried_all_columns = false;
   Status status;
   while (!run.fill_from_rows(rows)) {
-    if (recovery_ == Recovery::kFailFast &&
-        (rows.get_pending_columns() & run.get_responsive_columns()).none()) {
-      status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
-                          segment.id);
-      break;
-    }
     // Failed disks and columns that are not known to be valid are the last resort.
     const ColumnSet available_columns = segment.select_columns(
         [&](size_t column) { return segment.disks[column]->state.is_available; });
     const ColumnSet untried_columns =
         available_columns & ~rows.get_loaded_columns() & ~rows.get_unreadable_columns();
+    // The first sources can include a disk that has just frozen, and omit one that is only slow.
+    const ColumnSet expected_columns =
+        rows.get_pending_columns() | (has_tried_all_columns ? ColumnSet() : untried_columns);
+    if (recovery_ == Recovery::kFailFast &&
+        (expected_columns & run.get_responsive_columns()).none()) {
+      status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
+                          segment.id);
+      break;
+    }
     if (untried_columns.none() && rows.get_awaited_columns().none()) {
       record_probe("stripes.block_lost");
       status = make_error(ErrorCode::kCorruption,

@@ -98,7 +98,7 @@ class BlockReader {
   void start_run(Run new_run);
   void handle_direct_read(RunId run_id, const Result<ByteSpan>& result);
   void hedge_lagging_runs();
-  // Takes the cost of the reconstruction from hedge_credit_ if run is late.
+  // Adds the cost of the reconstruction to hedge_debt_ if run is late.
   bool try_charge_late_run(const Run& run);
   Task<> reconstruct_run(RunId run_id, Run& run);
   void repair_run(const Run& run, RowBuffer& rows);
@@ -110,7 +110,7 @@ class BlockReader {
   Recovery recovery_;
   std::function<bool()> should_cancel_waiting_reads_;  // See StoreEnvironment.
   uint64_t damaged_run_count_ = 0;
-  uint32_t hedge_credit_;  // Each direct read adds 1.
+  uint32_t hedge_debt_ = 0;  // Each direct read repays 1.
   SlotPool<Request> requests_;
   SlotPool<RunSlot> runs_;
   size_t pending_repair_count_ = 0;

@@ -134,6 +134,7 @@ class LateReadTest : public SegmentArrayFixture {
     commit_blocks(700);
     initial_read_count_ = disks_.get_counters().read_count;
     std::vector<Task<>> loops;
+    loops.reserve(loop_count);
     for (size_t index = 0; index < loop_count; ++index)
       loops.push_back(repeat_reads(late_interval));
     for (Task<>& loop : loops) bed_.run_task(std::move(loop));
