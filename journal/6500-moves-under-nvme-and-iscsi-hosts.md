@@ -49,3 +49,31 @@ and a retry in the destination would then get MISCOMPARE.
 
 A giveback stops waiting for a host 15 s after its last path. That is too short here: a host that returns after the move finds its namespace gone, and Linux removes the device. So a move waits for every host that has not
 disconnected in order, which is the set that used to refuse it, and names them. `--ignore-host-paths` bounds the wait.
+
+## Measurements
+
+[The manual](../docs/moving-volumes.md#effect-on-hosts) has the pauses, from CPUs 0 to 7 of a 32-core VM at a load average of 130 to 150. No quiet machine was used. The longest writes in milliseconds, in order, were:
+
+| Protocol | Eight moves |
+|---|---|
+| NVMe/TCP | 178; 66; 85; 60; 104; 97; 72; 65 |
+| iSCSI | 588; 347; 338; 514; 550; 269; 458; 312 |
+
+The iSCSI figures include udev's scan of two new devices and multipathd's reloads, under emulation. They were not separated from the cutover.
+
+`test_pair_is_replaced_under_three_protocols` had no error. At a load average of about 100, the longest write and read of its whole run took 0.04 s over NBD, 1.04 s over iSCSI and 1.69 s over NVMe.
+Its guests run eight Python threads under emulation, and it has no run without a move, so these are upper bounds.
+
+Linux logs a failed read-ahead when an NVMe path becomes inaccessible, as at a takeover. It repeats that read.
+
+## A move between slow pools
+
+`move_with_snapshots_does_not_end.py` copies about 200 KiB/s under a host that writes 400 KiB/s.
+
+| Change | Without snapshots | With them |
+|---|---|---|
+| The lowest write limit is 64 KiB/s instead of 1 MiB/s, and expired holds halve the limit | Still copying after 656 s | Still copying after 657 s |
+| Also, the jobs in flight shrink from 12 MiB to what completes in 2 s | 100 s | 161 s |
+
+The script had blamed the lowest limit. But the limit was never set: the queued jobs exceeded the mover's timeout of 15 s, so each attempt began a new round. The second change was not measured alone.
+The script allows 90 s, and so still fails.

@@ -17,6 +17,8 @@ from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
 pytestmark = [pytest.mark.extended, pytest.mark.timeout(1800)]
+# An emulated guest commits about ten times a second.
+COMMITS_PER_PHASE = 100
 
 
 @pytest.mark.parametrize("kernel_package", [LINUX_6_1, LINUX_6_12])
@@ -36,14 +38,14 @@ def test_pgbench_through_moves(unstarted_cluster, tmp_path, protocol, kernel_pac
         def finish_move(expected_pool):
             wait_until(lambda: not list_moves(cluster), "the move ends", GUEST_TIMEOUT_SECONDS)
             assert cluster.run_json("volume", "show", "data")["pool"] == expected_pool
-            database.wait_for_commits()
+            database.wait_for_commits(COMMITS_PER_PHASE)
             wait_for_path_count(host, 2)
             assert host.wait_for_device("data") == device
 
         # Within the pair. It waits until the host runs the service.
         start_move("pair0-b")
         wait_for_awaited_host(cluster, HOST_NAMES[protocol])
-        database.wait_for_commits()
+        database.wait_for_commits(COMMITS_PER_PHASE)
         host.start_connect_service()
         finish_move("pair0-b-pool0")
 
@@ -61,7 +63,7 @@ def test_pgbench_through_moves(unstarted_cluster, tmp_path, protocol, kernel_pac
         for controller in (source, "pair1-b" if is_cancelled else "pair0-b"):
             wait_for_awaited_host(cluster, HOST_NAMES[protocol])
             cluster.run_dev("kill", controller)
-            database.wait_for_commits()
+            database.wait_for_commits(COMMITS_PER_PHASE)
             cluster.run_dev("start", controller)
             cluster.wait_for_pools(takeover_possible=True)
         host.start_connect_service()
@@ -71,7 +73,7 @@ def test_pgbench_through_moves(unstarted_cluster, tmp_path, protocol, kernel_pac
         start_move("pair0-a")
         finish_move("pair0-a-pool0")
         cluster.run_dev("kill", cluster.get_pool()["current_owner"])
-        database.wait_for_commits()
+        database.wait_for_commits(COMMITS_PER_PHASE)
 
         acknowledged_count = database.stop_pgbench()
         assert database.crash_and_verify() == acknowledged_count

@@ -40,7 +40,7 @@ std::string format_progress(const Json& move) {
   std::string text = fmt::format("{:.1f} of {:.1f} MiB", get_mebibytes(move, "copied_bytes"),
                                  get_mebibytes(move, "total_bytes"));
   if (const double limit = get_mebibytes(move, "write_limit_bytes_per_second"); limit > 0) {
-    text += fmt::format(", hosts limited to {:.0f} MiB/s", limit);
+    text += fmt::format(", hosts limited to {:.1f} MiB/s", limit);
   }
   if (const Json hosts = move.value("awaited_hosts", Json::array()); !hosts.empty()) {
     text += fmt::format(", waiting for a path from host {} to pool {}", format_names(hosts),

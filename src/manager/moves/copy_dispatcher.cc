@@ -1,5 +1,7 @@
 #include "manager/moves/copy_dispatcher.h"
 
+#include <bit>
+
 #include "protocol/host_protocol.h"
 
 namespace pairstore {
@@ -8,7 +10,11 @@ namespace {
 // A job fits into kMaxCommandSize.
 constexpr int kMaxRangesPerJob = 256;
 constexpr uint64_t kMaxBytesPerJob = kMiB;
-constexpr uint64_t kMaxUnansweredJobBytes = 12 * kMiB;
+constexpr uint64_t kMinWindowBytes = 128 * kKiB;
+constexpr uint64_t kMaxWindowBytes = 12 * kMiB;
+constexpr uint64_t kMinJobsPerWindow = 4;
+// Far below MoveEndpoint::kRequestTimeout, after which the round starts again.
+constexpr Duration kMaxJobDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -39,8 +45,7 @@ Task<Status> CopyDispatcher::wait_for_jobs() {
 Task<> CopyDispatcher::submit_ranges(proto::CopyJob job, const RangeSet& ranges, bool are_zeroed) {
   auto& list = are_zeroed ? *job.mutable_changes()->mutable_zeroed_ranges()
                           : *job.mutable_changes()->mutable_written_ranges();
-  // A limited copy proceeds in small steps.
-  const uint64_t job_bytes = bytes_per_second_ == 0 ? kMaxBytesPerJob : kMaxTransferSize;
+  uint64_t job_bytes = get_job_bytes();
   uint64_t written_bytes = 0;
   for (const auto& range : ranges.get_end_offsets()) {
     for (uint64_t offset = range.first; offset < range.second && status_;) {
@@ -53,9 +58,16 @@ Task<> CopyDispatcher::submit_ranges(proto::CopyJob job, const RangeSet& ranges,
       if (list.size() < 2 * kMaxRangesPerJob && written_bytes < job_bytes) continue;
       co_await submit_job(job, std::exchange(written_bytes, 0));
       list.Clear();
+      job_bytes = get_job_bytes();
     }
   }
   if (!list.empty()) co_await submit_job(job, written_bytes);
+}
+
+// A limited or slow copy proceeds in small steps.
+uint64_t CopyDispatcher::get_job_bytes() const {
+  return std::min(std::bit_floor(window_bytes_ / kMinJobsPerWindow),
+                  bytes_per_second_ == 0 ? kMaxBytesPerJob : uint64_t{kMaxTransferSize});
 }
 
 Task<> CopyDispatcher::submit_job(proto::CopyJob job, uint64_t written_bytes) {
@@ -70,7 +82,7 @@ Task<> CopyDispatcher::submit_job(proto::CopyJob job, uint64_t written_bytes) {
   }
   while (!unanswered_numbers_.empty() &&
          (next_number_ - *unanswered_numbers_.begin() >= kMaxCopyJobCount ||
-          unanswered_bytes_ + written_bytes > kMaxUnansweredJobBytes)) {
+          unanswered_bytes_ + written_bytes > window_bytes_)) {
     co_await condition_.wait();
   }
   if (!status_) co_return;
@@ -84,7 +96,12 @@ Task<> CopyDispatcher::submit_job(proto::CopyJob job, uint64_t written_bytes) {
 }
 
 Task<> CopyDispatcher::run_job(proto::MoveQuery query, uint64_t written_bytes) {
+  const TimePoint start_time = clock_.get_time();
   const Result<proto::MoveQueryResult> result = co_await source_.send_query(query);
+  window_bytes_ =
+      std::clamp(clock_.get_time() - start_time > kMaxJobDuration ? window_bytes_ / 2
+                                                                  : window_bytes_ + written_bytes,
+                 kMinWindowBytes, kMaxWindowBytes);
   unanswered_numbers_.erase(query.copy_job().number());
   unanswered_bytes_ -= written_bytes;
   if (!result) {

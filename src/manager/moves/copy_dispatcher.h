@@ -11,7 +11,7 @@
 namespace pairstore {
 
 // Divides a move's copies into jobs for the owner of its source, which sends the data straight to
-// the destination. It keeps a bounded number of them in flight.
+// the destination. It keeps as many in flight as the pools complete within a few seconds.
 class CopyDispatcher {
  public:
   CopyDispatcher(Clock& clock, MoveEndpoint& source, proto::PoolLocation destination,
@@ -34,6 +34,7 @@ class CopyDispatcher {
 
  private:
   Task<> submit_ranges(proto::CopyJob job, const RangeSet& ranges, bool are_zeroed);
+  [[nodiscard]] uint64_t get_job_bytes() const;
   Task<> submit_job(proto::CopyJob job, uint64_t written_bytes);
   Task<> run_job(proto::MoveQuery query, uint64_t written_bytes);
 
@@ -46,6 +47,7 @@ class CopyDispatcher {
   uint64_t next_number_ = 0;
   std::set<uint64_t> unanswered_numbers_;
   uint64_t unanswered_bytes_ = 0;
+  uint64_t window_bytes_ = kMiB;  // The limit of unanswered_bytes_.
   uint64_t bytes_per_second_ = 0;
   RateLimiter rate_limiter_{/*burst_duration=*/std::chrono::milliseconds(10)};
   TaskSet jobs_;

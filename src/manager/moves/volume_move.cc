@@ -172,6 +172,7 @@ class Mover {
     context_.volume_names = {state.volume_names().begin(), state.volume_names().end()};
     context_.progress.set_copied_bytes(state.progress().copied_bytes());
     context_.progress.set_total_bytes(state.progress().total_bytes());
+    context_.progress.set_write_bytes_per_second(state.progress().write_bytes_per_second());
     const Task<> reporter = report_periodically();
     const Task<> watcher = watch_destination();
     Status status = co_await wait_for_previous_move();

@@ -363,7 +363,7 @@ void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
   }
 }
 
-void add_move_paths(const PoolState& state, CredentialId credential_id,
+void add_move_paths(const PoolState& state, CredentialId credential_id, bool is_first_page,
                     proto::QueryResult& result) {
   const AccessControl& access = state.get_access();
   const proto::HostRecord* host = access.get_hosts().find_by_credential(credential_id);
@@ -379,7 +379,8 @@ void add_move_paths(const PoolState& state, CredentialId credential_id,
     if (move == moves_by_name.end()) continue;
     volume.set_destination_pool_name(move->second->destination().pool_name());
   }
-  if (!result.next_name().empty()) return;
+  // A volume that is activated between two pages is then in at least one of them.
+  if (!is_first_page) return;
   for (const auto& [volume_id, standby] : access.get_standby_mappings(host->name())) {
     *result.add_standby_mappings() = standby;
   }

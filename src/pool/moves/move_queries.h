@@ -70,6 +70,7 @@ void add_moving_names(const PoolState& state, const std::string& selector,
 void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
                              proto::QueryResult& result);
 // Tells a registered host which paths the moves of the listed volumes need.
-void add_move_paths(const PoolState& state, CredentialId credential_id, proto::QueryResult& result);
+void add_move_paths(const PoolState& state, CredentialId credential_id, bool is_first_page,
+                    proto::QueryResult& result);
 
 }  // namespace pairstore

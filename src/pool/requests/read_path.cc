@@ -179,7 +179,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
     add_moving_names(state_, query->volume_name(), result);
   } else {
     add_mapped_moving_names(state_, access.get_host_name(context.credential_id), result);
-    add_move_paths(state_, context.credential_id, result);
+    add_move_paths(state_, context.credential_id, query->first_name().empty(), result);
   }
   replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
                            state_.get_read_barrier_offset());

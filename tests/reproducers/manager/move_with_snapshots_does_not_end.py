@@ -2,9 +2,8 @@
 """A moving volume can be snapshotted, and a move between slow pools still ends.
 
 A volume of 8 MiB moves between two pools with full journals, while it gets 400 KiB/s of writes and
-a new snapshot every 3 s. The move counts as stuck after 90 s. It is also stuck with --no-snapshots,
-because the limit on the host's writes never falls below 1 MiB/s (src/manager/moves/move_context.h),
-which exceeds the copy rate. --control does not write the moving volume.
+a new snapshot every 3 s. The move counts as stuck after 90 s. The copy alone takes 40 s,
+and the move ends after 100 to 160 s, the former with --no-snapshots. --control does not write the moving volume.
 """
 
 import sys

@@ -404,6 +404,29 @@ TEST_F(MoveTest, HostsThatOutrunTheCopyAreSlowed) {
   EXPECT_LT(longest_pause, 250ms);
 }
 
+// 12 MiB in flight would exceed the mover's timeout, and a limit of 1 MiB/s the copy rate.
+TEST_F(MoveTest, MoveOverAVerySlowLinkEnds) {
+  const VolumeId id = add_volume("large", 4 * kMiB);
+  PoolClient& host = add_host(id);
+  ASSERT_TRUE(world.run_task(write_sectors(host, {id, 0, 4 * kMiB / kSectorSize}, 1)));
+  world.get_network()
+      .get_conditions(pairs[0].get_owner().get_machine(), pairs[1].get_owner().get_machine())
+      .bytes_per_second = 200 * kKiB;
+  auto mover = run_move(mover_, begin_move(0, 1, {"large"}));
+  const Duration deadline = world.get_elapsed_time() + 5min;
+  SectorValues expected(kSectorCount, 1);
+  for (uint64_t value = 2; mover.is_running() && world.get_elapsed_time() < deadline; ++value) {
+    constexpr uint32_t kWriteSectorCount = 32;
+    const uint64_t sector = (value * 37 % 128) * kWriteSectorCount;
+    ASSERT_TRUE(world.run_task(write_sectors(host, {id, sector, kWriteSectorCount}, value)));
+    std::ranges::fill(std::span(expected).subspan(sector, kWriteSectorCount), value);
+    world.run_for(30ms);
+  }
+  ASSERT_FALSE(mover.is_running());
+  ASSERT_TRUE(world.run_task(std::move(mover)));
+  EXPECT_TRUE(read_contents(1, "large") == expected);
+}
+
 TEST_F(MoveTest, DestinationWithoutSpaceCancelsTheMove) {
   const VolumeId id = add_volume("large", kGiB);
   fill_range(add_host(id), id, 0, 17 * kMiB, 1);
