@@ -3,7 +3,8 @@
 
 A volume of 8 MiB moves between two pools with full journals, while it gets 400 KiB/s of writes and
 a new snapshot every 3 s. The move counts as stuck after 90 s. The copy alone takes 40 s,
-and the move ends after 100 to 160 s, the former with --no-snapshots. --control does not write the moving volume.
+and the move ends after 100 to 160 s, the former with --no-snapshots. --control does not write
+the moving volume.
 """
 
 import sys
