@@ -133,3 +133,32 @@ def test_recorded_group_moves_to_an_older_pair_and_back(unstarted_cluster, relea
         cluster.wait_for_pools(state="online")
     cluster.run("volume", "move", *names, "--to", "pair0")
     assert len(cluster.run_json("snapshot", "list")["snapshots"]) == 2
+
+
+def test_older_pair_gets_uncompressed_volumes(unstarted_cluster, released):
+    cluster = unstarted_cluster
+    cluster.compression = None
+    upgrade_nodes(released, cluster, *list_pair_nodes("pair0"), "manager")
+    cluster.wait_for_pools(state="online", mirror_state="in_sync")
+    cluster.create_volume("probe", "1M")
+    wait_until(lambda: not cluster.run("snapshot", "create", "probe@locked", "--lock", "1h",
+                                       expected_status=None).returncode, "pair0 is at level 5")
+    contents = b"record" * (MIB // 4)
+    with Gateway(cluster, [cluster.create_volume("data", len(contents))]) as gateway:
+        handle = gateway.connect("data")
+        handle.pwrite(contents, 0)
+        handle.shutdown()
+    assert cluster.run_json("volume", "show", "data")["compression"] == "auto"
+    cluster.run("snapshot", "create", "data@nightly")
+    cluster.run("volume", "move", "data", "--to", "pair1")
+    cluster.create_volume("new", "1M", "pair1-a")
+    cluster.run("bench", "--size=1M", "--duration=100ms")
+
+    # The older controllers must be able to load the checkpoint with these volumes.
+    released.run_dev("kill", *list_pair_nodes("pair1"))
+    released.run_dev("start", *list_pair_nodes("pair1"))
+    cluster.wait_for_pools(state="online")
+    for name in ("data", "new"):
+        assert cluster.run_json("volume", "show", name)["compression"] == "off"
+    with Gateway(cluster, ["data"], "--read-only") as gateway:
+        assert gateway.connect("data").pread(len(contents), 0) == contents

@@ -100,10 +100,13 @@ Task<Result<VolumeDescription>> select_named_volume(ClusterClient& client, const
 }
 
 Task<Status> create_scratch_volume(PoolClient& client, VolumeDescription& volume) {
+  const Result<proto::QueryResult> pool = co_await client.query_volumes(volume.name);
+  if (!pool) co_return forward_error(pool);
   proto::Command command;
   command.mutable_create_volume()->set_name(volume.name);
   command.mutable_create_volume()->set_size_bytes(align_up(volume.size_bytes, kBlockSize));
-  command.mutable_create_volume()->set_is_compressed(true);
+  // Both features are of one level, and an older controller refuses the field.
+  command.mutable_create_volume()->set_is_compressed(pool->stores_protection());
   const Status status = co_await client.execute_command(command);
   if (!status) co_return status;
   const Result<proto::QueryResult> result = co_await client.query_volumes(volume.name);

@@ -47,8 +47,9 @@ bool is_unexpired_request_record(const proto::ManagerRecord& record) {
                           get_earliest_unix_seconds() - kRequestIdLifetimeSeconds);
 }
 
-// For a pool below feature level 5, which purges a volume that it deletes.
-Status remove_protection(const PoolLocator& pool, proto::Command& command) {
+// For a pool below feature level 5, which purges a volume that it deletes, and compresses none.
+Status remove_fifth_level_options(const PoolLocator& pool, proto::Command& command) {
+  if (command.has_create_volume()) command.mutable_create_volume()->clear_is_compressed();
   if (command.has_delete_volume()) command.mutable_delete_volume()->clear_is_retained();
   if (!command.has_protection() && command.create_snapshot().lock_seconds() == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -263,7 +264,7 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
   if (change.on_target) change.on_target(target.pool);
   command.set_expected_catalog_generation(target.contents.catalog_generation());
   if (!target.contents.stores_protection()) {
-    if (Status status = remove_protection(target.pool, command); !status)
+    if (Status status = remove_fifth_level_options(target.pool, command); !status)
       return forward_error(status);
   }
   const bool is_destructive = command.has_delete_volume() || command.has_delete_snapshot() ||

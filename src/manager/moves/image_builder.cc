@@ -123,9 +123,7 @@ class ImageBuilder {
         std::ranges::none_of(images, &MoveItem::is_compressed, &MoveImage::item)) {
       co_return 0;
     }
-    const auto listing = co_await context_.destination.send_query(make_list_moves_query());
-    if (!listing) co_return forward_error(listing);
-    if (!supports_feature(*listing, Feature::kCompression)) co_return 0;
+    if (!supports_feature(context_.destination_level, Feature::kCompression)) co_return 0;
     std::map<std::string, uint64_t> sizes_by_volume;
     for (const auto& [item_id, size] : copy_sizes_) {
       const std::string& name = images_.at(item_id).item().name();

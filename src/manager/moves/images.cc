@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "manager/moves/concurrency.h"
 #include "protocol/host_protocol.h"
+#include "protocol/pool_state.pb.h"
 #include "protocol/writer_identity.h"
 
 namespace pairstore {
@@ -21,6 +22,15 @@ void adapt_access_to_destination(const MoveContext& context, proto::MoveItem& it
     remove_fourth_level_fields(access);
   if (!supports_feature(context.destination_level, Feature::kSingleWriters))
     remove_fifth_level_fields(access);
+}
+
+// A controller below that feature's level refuses a command or a checkpoint with the field.
+void remove_compression(proto::MoveItem& item) {
+  item.clear_is_compressed();
+  proto::PoolMetadata::Volume volume;
+  if (!volume.ParseFromString(item.catalog_entry()) || !volume.is_compressed()) return;
+  volume.clear_is_compressed();
+  item.set_catalog_entry(volume.SerializeAsString());
 }
 
 // Moves the elements of the unbounded lists in item.access to commands that append them again.
@@ -104,6 +114,9 @@ Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
   proto::MoveCommand command;
   *command.mutable_put_image() = image;
   if (!is_at_third_level) remove_snapshot_group(*command.mutable_put_image()->mutable_item());
+  if (!supports_feature(context.destination_level, Feature::kCompression)) {
+    remove_compression(*command.mutable_put_image()->mutable_item());
+  }
   adapt_access_to_destination(context, *command.mutable_put_image()->mutable_item());
   std::vector<proto::MoveCommand> commands;
   if (command.ByteSizeLong() > kMaxImageCommandSize &&
