@@ -318,3 +318,4 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [4950](4950-review-of-replaced-tests.md) Review of replaced tests
 - [5700](5700-promise-check-of-replication-devices-and-local-logs.md) The promise check of replication, devices, tokens and local logs
 - [5750](5750-second-review-of-replaced-tests.md) Second review of replaced tests
+- [6900](6900-third-review-of-replaced-tests.md) Third review of replaced tests
