@@ -23,6 +23,7 @@ from harness.waiting import wait_until
 
 ROUND_COUNT = 3
 BLOCK_SIZE = 4096
+SPACE_KEYS = ("used_bytes", "logical_bytes")  # They change at checkpoints.
 FIRST_MANAGER, SECOND_MANAGER = 0, 1
 CATALOG_STEPS = ("before intent", "after intent", "before completion", "before response")
 RECORD_STEPS = ("before effect", "after effect", "before response")
@@ -234,12 +235,12 @@ class RequestDriver:
         wait_until(lambda: not read_list("moves"), "every move has ended")
         wait_until(lambda: all(pair["state"] != "indexing" for pair in read_list("pairs")))
         wait_until(lambda: all(entry["role"] != "demoted" for entry in read_list("replications")))
-        return {"volumes": read_list("volumes", "used_bytes"),
+        return {"volumes": read_list("volumes", *SPACE_KEYS),
                 # The pool takes some snapshots by itself, and estimates the ends of locks.
                 "snapshots": [snapshot | {"locked_until": "locked_until" in snapshot}
                               for snapshot in read_list("snapshots", "exclusive_bytes")
                               if "schedule" not in snapshot and "replication" not in snapshot],
-                "deleted": read_list("deleted-volumes", "used_bytes", "retained_until"),
+                "deleted": read_list("deleted-volumes", *SPACE_KEYS, "retained_until"),
                 "pairs": read_list("pairs", "volume_count"),
                 "hosts": read_list("hosts"),
                 "remotes": read_list("remotes"),

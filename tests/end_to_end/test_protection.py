@@ -62,7 +62,7 @@ def test_volume_that_is_deleted_under_its_writer_returns_whole(cluster):
 
     cluster.run("volume", "undelete", "data")
     restored = cluster.run_json("volume", "show", "data")
-    assert restored | {"used_bytes": 0} == original
+    assert restored | {"used_bytes": 0, "logical_bytes": 0} == original
     with Gateway(host, ["data"]) as gateway:
         writer.handle = gateway.connect("data")
         writer.write_batch()
