@@ -61,8 +61,17 @@ disconnected in order, which is the set that used to refuse it, and names them. 
 
 The iSCSI figures include udev's scan of two new devices and multipathd's reloads, under emulation. They were not separated from the cutover.
 
-`test_pair_is_replaced_under_three_protocols` had no error. At a load average of about 100, the longest write and read of its whole run took 0.04 s over NBD, 1.04 s over iSCSI and 1.69 s over NVMe.
-Its guests run eight Python threads under emulation, and it has no run without a move, so these are upper bounds.
+`test_pair_is_replaced_under_three_protocols` had no error in three runs, but **did not stay under 1 s**. These are the longest write and read of each whole run, in seconds, at load averages of 100 to 175:
+
+| Run | NBD | iSCSI | NVMe/TCP |
+|---|---|---|---|
+| 1 | 0.04 | 1.04 | 1.69 |
+| 2 | 0.09 | 1.72 | 1.57 |
+| 3 | 0.14 | 1.04 | 0.91 |
+| 3, before the drain | | 0.60 | 0.91 |
+
+Its guests run eight Python threads under emulation, and the load's start alone gave the last row. In run 3, the drain raised only the iSCSI figure, and multipathd never reported a map without a path.
+The cause of that second is not established. The test prints the pauses and does not check them. Repeat it on a quiet machine.
 
 Linux logs a failed read-ahead when an NVMe path becomes inaccessible, as at a takeover. It repeats that read.
 
