@@ -28,3 +28,5 @@ A survivor in a network namespace behind `tbf` at 100 MB/s, with 8 KiB writes fo
 | 32 | 3.82 | 2.80 | 2,300 | 3,839 |
 
 The gain at 32 is that of forwarding: the shelves' share rose from 0.10 to 1.05. The longer timeout was not measured by itself.
+
+With the final rules, eight saturated survivors on separate machines sent 2.92 bytes per host byte. Their shelves logged 2.13, and forwarded 0.96 of the log. The remaining hedges were comparisons of the shelves.

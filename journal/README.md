@@ -63,6 +63,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
 - [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 - [6002](6002-forwarding-on-a-full-link.md) Forwarding on a full link
+- [6003](6003-the-partners-receiving-thread.md) The partner's receiving thread
 
 ## Ownership, detection and takeover
 
