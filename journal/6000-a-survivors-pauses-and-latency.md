@@ -13,6 +13,7 @@ The probe now asks for at most four cores and 256 MiB/s. It still fails on a lin
 | 6cec25df | 286; 293 |
 | Before | 550; 627 |
 | With the bound, on a contended host | 200; 306; 93; 205 |
+| With all changes of this entry, on a quiet one | 47; 116; 83 |
 
 ## A survivor's write at the peak
 
@@ -34,4 +35,24 @@ One binary with switches; 80,000 requests/s for 2.3 s on a quiet Zen 3 machine w
 
 Chosen: the fourth row, with the thread only while most groups overlap, so that a lone write has no hand-off. Fewer checks gained nothing, and would lose the third shelf as a hedge.
 
-The p99 of so short a load is that of its first burst. In a second without it, the commit's p99 was 1.1 ms in the fourth row. In that burst the load generator takes page faults and then sends its backlog at once.
+The final rules, switched on and off alternately in a later build, with loads of 5.3 s:
+
+| | Off | On |
+|---|---|---|
+| Write p50, µs | 426; 428; 426 | 272; 289; 266 |
+| Write p99, ms | 10.8; 4.1; 4.3 | 3.0; 2.6; 4.1 |
+| Read p50, µs | 255; 249; 260 | 188; 198; 195 |
+| The servers' cores, with polling | 17.1; 17.4; 17.6 | 19.2; 19.3; 18.8 |
+| A survivor's capacity by the shelves' rule alone, thousand requests/s | 370; 385; 388 | 385; 375; 387 |
+
+The p99 still misses 2 ms. Most of it is probably the load's first burst: in single seconds of the fourth row, the commit's p99 was 1.1 and 4.0 ms, and the worse seconds of all rows had the most forwarding.
+The load generator takes page faults in that burst. No load of a minute has run.
+
+## The pause at a kill
+
+It is not fixed: 72, 30 and 115 ms under the target load, of which the first and the last were in a burst. Five earlier kills without comparisons of speed gave 20 to 52 ms.
+The takeover's steps take 4 to 8 ms, 2 to 5 of them to open the store. In one profiled kill, the taken pool's loop was then busy for 80 ms without a gap, 83% of that outside the kernel.
+No function had over 9%: the checksums of waiting writes and their copies took about 18%, and the index's lookups 7%. So the backlog drains at what that loop has to spare, and a burst leaves nothing.
+Switching off the latency window changed nothing in two kills.
+
+Beside streams of 419 MiB/s, the peak paused for 64 and 113 ms at two kills, and for **695 ms** after one of two givebacks. That pause was not traced. Comparisons of speed were on, and had caused 394 ms after a giveback before.
