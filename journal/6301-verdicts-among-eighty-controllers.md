@@ -41,3 +41,17 @@ CPU time keeps its factor of three in all rounds, because no verdict here depend
 ## The check
 
 Does the chosen rule raise the rate of such pairs, without moving the pools of others? One pair in seven had a starved controller, so eight pairs are the smallest cluster that is likely to have one.
+Two clusters on the same 57 VMs got the `saturated` load in turn, for 60 s:
+
+| | The former rule | The chosen one |
+|---|---|---|
+| Thousand writes/s | 168.5; 172.0 | 170.7; 165.7 |
+| The slowest pool's | 5.6; 6.0 | 7.0; 6.7 |
+| Longest pause of a host, s | 1.9; 3.3 | 1.7; 1.1 |
+| Verdicts | 3; 1 | 3; 2 |
+
+**The total did not change measurably.** The slowest pool gained a fifth, and every verdict was on a controller whose link gave a third of its partner's or less. The comparison is not clean: only the first build
+had the new rule for forwarding, which raises what a survivor carries on a full link. The offered load of 40 pairs, where the loss was, has not run with the chosen rule.
+
+With both rules, at 64710bda, the first controller of each pair ran for a fifth of the time. Seven pairs gave their verdict after 5.6 to 6.9 s. In the eighth, a hang alert moved the pool after 4.7 s; one round then found 2.2 cores against 0.7, but 1.4 against 0.7 for the probe alone, and the slow mirror stayed in use.
+From 10 s on, the pairs carried 88,200 writes/s, or 85% of the 103,500 with those controllers killed.

@@ -29,6 +29,9 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
 - [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
 - [6301](6301-verdicts-among-eighty-controllers.md) Verdicts among eighty controllers
+- [6302](6302-the-control-plane-at-full-size.md) The control plane at full size
+- [6303](6303-survivors-and-power-losses-on-eight-pairs.md) Survivors and power losses on eight pairs
+- [6304](6304-what-remains-after-forty-pairs.md) What remains after forty pairs
 
 ## Journal and logs
 

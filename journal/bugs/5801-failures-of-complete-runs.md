@@ -12,4 +12,4 @@
 |---|---|
 | `nvme/reads_wait_for_full_journal`, once at 1b02e5bd | After 48 s of filling the journal, with local logs, the target closed the writer's queue. It does that when it loses the pool, and the logs were not kept. 20 concurrent runs passed in 60 to 65 s; three beside the complete run had not ended after 100 s. Selecting the disk log halves the duration, but was rejected, because it would hide a fault of the default. |
 | `test_pool_leaves_a_lossy_owner[no-sync]`, once in four runs on a loaded machine | Hosts paused for 38 s. The takeover failed twice: one copy of the disk log was torn, and the read of the owner's journal over the lossy link failed. [6001](../6001-accepted-losses-and-overtaken-groups.md#a-group-that-overtakes-another) has the cause and the fix. |
-| `test_policer_under_heavy_load_moves_no_pool`, once at f6cb2ce2 | The owner called its own network impaired, and the pool moved. 28 further runs passed. |
+| `test_policer_under_heavy_load_moves_no_pool`, once at f6cb2ce2 | The owner called its own network impaired, and the pool moved. 28 further runs passed. [Later runs](../6304-what-remains-after-forty-pairs.md#open) did not repeat it. |
