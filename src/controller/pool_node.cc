@@ -59,7 +59,7 @@ class Services {
                  .get_record = std::bind_front(&Coordinator::get_record, &coordinator_),
                  .on_tick = std::bind_front(&CopierThread::update_senders, &copier_),
                  .execute_copy_job = std::bind_front(&CopierThread::execute_copy_job, &copier_)}),
-        threads_(runtime, router_, threads.share_front_ends(runtime),
+        threads_(runtime, router_, threads.share_front_ends(runtime, options.pool),
                  options.pool.get_settings().threads.mode == ThreadMode::kAlways),
         hosts_(runtime, options.pool, router_, threads_),
         nvme_target_(runtime, options.pool, options.controller_index, router_, threads_,
@@ -243,7 +243,7 @@ class ControllerPoolNode final : public PoolNode {
     threads_ = std::move(*threads);
     services_ = std::make_unique<Services>(runtime, link_network, options, journal_,
                                            std::move(*worker), *threads_);
-    for (FrontEndThread& reader : threads_->share_front_ends(runtime)) {
+    for (FrontEndThread& reader : threads_->share_front_ends(runtime, options.pool)) {
       services_->get_store_worker().add_reader(std::move(reader.loop), options.pool);
     }
     for (size_t index = 0; index < plan.encoder_count; ++index) {

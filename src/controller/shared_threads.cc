@@ -18,10 +18,13 @@ Result<std::shared_ptr<SharedThreads>> SharedThreads::start(Runtime& runtime,
   return threads;
 }
 
-std::vector<FrontEndThread> SharedThreads::share_front_ends(Runtime& runtime) {
+std::vector<FrontEndThread> SharedThreads::share_front_ends(Runtime& runtime,
+                                                            const PoolLocator& pool) {
   std::vector<FrontEndThread> threads;
   threads.reserve(front_ends_.size());
-  for (FrontEnd& front_end : front_ends_) {
+  const size_t first_index = pool.pool_index * front_ends_.size() / pool.get_pair().pools.size();
+  for (size_t offset = 0; offset < front_ends_.size(); ++offset) {
+    FrontEnd& front_end = front_ends_[(first_index + offset) % front_ends_.size()];
     threads.push_back({runtime.share_worker(*front_end.loop), front_end.load});
   }
   return threads;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "config/cluster_config.h"
 #include "frontend/front_end_thread.h"
 #include "runtime/runtime.h"
 
@@ -19,7 +20,8 @@ class SharedThreads {
   std::unique_ptr<WorkerLoop> share_acceptor(Runtime& runtime) const {
     return runtime.share_worker(*acceptor_);
   }
-  std::vector<FrontEndThread> share_front_ends(Runtime& runtime);
+  // Each pool's list starts at another thread, because its first ones are the first to get load.
+  std::vector<FrontEndThread> share_front_ends(Runtime& runtime, const PoolLocator& pool);
 
  private:
   struct FrontEnd {

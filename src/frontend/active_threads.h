@@ -19,19 +19,24 @@ class ActiveThreads {
     int64_t foreign_load;  // Of the other pools.
   };
 
-  // All threads are active until update_selection() has had two samples in close succession.
-  explicit ActiveThreads(size_t thread_count);
+  // The first initial_count threads are the initial ones. They are active until update_selection()
+  // has had two samples in close succession.
+  ActiveThreads(size_t thread_count, size_t initial_count);
 
   // For the start of a heavy load.
-  void activate_all(TimePoint now);
-  // Call regularly under load, with a sample of each thread.
-  void update_selection(TimePoint now, std::span<const ThreadSample> samples);
+  void activate_initial_threads(TimePoint now);
+  // Call regularly under load, with the pool's load since the last call and a sample of each
+  // thread.
+  void update_selection(TimePoint now, int64_t new_load, std::span<const ThreadSample> samples);
 
   [[nodiscard]] std::span<const size_t> get_indexes() const {
     return std::span(indexes_).first(active_count_);
   }
   [[nodiscard]] bool contains(size_t index) const {
     return std::ranges::count(get_indexes(), index) > 0;
+  }
+  [[nodiscard]] bool accepts_idle_connections(size_t index) const {
+    return index < initial_count_ || contains(index);
   }
 
  private:
@@ -41,9 +46,12 @@ class ActiveThreads {
   void replace_shared_thread(std::span<const ThreadSample> samples);
 
   std::vector<size_t> indexes_;  // Of all threads. The active ones are first.
+  size_t initial_count_;
   size_t active_count_;
   std::vector<TimePoint> expiry_times_;  // Entry N is until when more than N threads stay active.
   TimePoint sample_time_;
+  size_t sampled_count_ = 1;                  // What the last sample needed.
+  int64_t unsampled_load_ = 0;                // Since sample_time_.
   std::vector<Duration> sampled_busy_times_;  // By thread.
 };
 

@@ -1,6 +1,7 @@
 #include "frontend/connection_placer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/test_hooks.h"
@@ -44,7 +45,8 @@ ConnectionPlacer::ConnectionPlacer(Clock& clock, std::span<const FrontEndThread>
     : clock_(clock),
       threads_(threads),
       is_forced_(is_forced),
-      active_threads_(threads.size()),
+      active_threads_(threads.size(),
+                      is_forced ? threads.size() : divide_rounding_up(threads.size(), 2)),
       connection_counts_(threads.size()),
       own_loads_(threads.size()),
       credit_time_(clock.get_time() - kPlacementHoldDuration),
@@ -61,7 +63,7 @@ void ConnectionPlacer::update_burst_credit() {
       std::min(burst_credit_ + (microseconds * kInlineLoadPerMicrosecond), kMaxInlineBurstLoad);
   if (burst_credit_ >= 0) return;
   burst_credit_ = kMaxInlineBurstLoad;
-  if (now >= overload_end_time_) active_threads_.activate_all(now);
+  if (now >= overload_end_time_) active_threads_.activate_initial_threads(now);
   overload_end_time_ = now + kPlacementHoldDuration;
   if (inline_count_ > 0) tick_timer_->start(Duration::zero());
 }
@@ -82,7 +84,9 @@ void ConnectionPlacer::handle_tick() {
 void ConnectionPlacer::update_loads() {
   const TimePoint now = clock_.get_wake_time();
   std::vector<int64_t> changes(threads_.size());
+  int64_t new_load = 0;
   for (Placement* placement : placements_) {
+    new_load += placement->new_load_;
     if (placement->new_load_ > 0) placement->active_time_ = now;
     placement->total_load_ = placement->load_ == 0 ? placement->new_load_
                                                    : placement->total_load_ + placement->new_load_;
@@ -99,7 +103,7 @@ void ConnectionPlacer::update_loads() {
                        .own_load = own_load,
                        .foreign_load = total_load - own_load});
   }
-  if (!is_forced_) active_threads_.update_selection(clock_.get_time(), samples);
+  if (!is_forced_) active_threads_.update_selection(clock_.get_time(), new_load, samples);
 }
 
 void ConnectionPlacer::update_locations() {
@@ -159,7 +163,9 @@ size_t ConnectionPlacer::find_least_loaded_thread() const {
 }
 
 size_t ConnectionPlacer::find_thread_with_fewest_connections() const {
-  return std::ranges::min_element(connection_counts_) - connection_counts_.begin();
+  return std::ranges::min(std::views::iota(size_t{0}, threads_.size()), {}, [this](size_t index) {
+    return std::pair(!active_threads_.accepts_idle_connections(index), connection_counts_[index]);
+  });
 }
 
 bool ConnectionPlacer::move_connection(Placement& placement, Location location) {

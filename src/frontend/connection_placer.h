@@ -11,10 +11,10 @@
 
 namespace pairstore {
 
-// Decides which thread runs each host connection of a pool. Idle connections are spread over all
-// front-end threads, so that a sudden load has them all, and busy ones evenly over the
-// ActiveThreads. While one thread suffices for the pool, its active
-// connections run on its loop, which saves two hand-offs per request.
+// Decides which thread runs each host connection of a pool. Idle connections are spread over the
+// first half of the front-end threads, which a sudden load then has at once, and busy ones evenly
+// over the ActiveThreads. While one thread suffices for the pool, its active connections run on its
+// loop, which saves two hand-offs per request.
 class ConnectionPlacer {
  public:
   // The index of a front-end thread, or nullopt for the pool's loop.

@@ -13,6 +13,9 @@ constexpr size_t kMaxFreeBytes = 64 * kMiB;
 constexpr size_t kHeavyUseBytes = 64 * kMiB;
 // Under heavy use, a queue that fills less than this fraction of its buffer moves to a smaller one.
 constexpr size_t kShrinkDivisor = 4;
+// A queue that starts with a block gets room for an iteration's batch. It then need not grow, and
+// all such queues reuse the same few cached buffers.
+constexpr size_t kBatchCapacity = 256 * kKiB;
 constexpr std::align_val_t kAlignment{kBlockSize};
 // Moving the queued bytes to the front costs at most 1/kCompactionRatio copies per consumed byte.
 constexpr size_t kCompactionRatio = 4;
@@ -55,7 +58,11 @@ void BufferPool::release_buffer(std::byte* data, size_t capacity) {
 
 MutableByteSpan ByteQueue::prepare_bytes(size_t length) {
   const size_t size = get_size();
-  if (!buffer_) buffer_ = pool_.acquire_buffer(std::max(length, std::exchange(peak_size_, 0)));
+  if (!buffer_) {
+    const bool expects_batch = length >= kBlockSize && !pool_.is_heavily_used();
+    buffer_ = pool_.acquire_buffer(
+        std::max({length, std::exchange(peak_size_, 0), expects_batch ? kBatchCapacity : 0}));
+  }
   peak_size_ = std::max(peak_size_, size + length);
   if (begin_ > size * kCompactionRatio) {
     std::memcpy(buffer_.get(), buffer_.get() + std::exchange(begin_, 0), size);

@@ -58,9 +58,10 @@ class ConnectionPlacerTest : public testing::Test {
       std::vector<Duration> work(loads_.size());
       for (Placement* connection : connections) {
         for (int index = 0; index < request_count; ++index) connection->record_request(8 * kKiB);
-        if (const auto index = connection->get_location()) work[*index] += request_count * 15us;
+        if (const auto index = connection->get_location()) work[*index] += request_count * request_cost_;
       }
       for (size_t index = 0; index < work.size(); ++index) {
+        if (work[index] > Duration::zero()) work[index] += overhead_per_thread_;
         *busy_times_[index] += std::min<Duration>(work[index], 1ms);
       }
       world_.run_for(1ms);
@@ -80,6 +81,8 @@ class ConnectionPlacerTest : public testing::Test {
   std::array<std::optional<ConnectionPlacer>, 2> placers_;  // Of two pools.
   std::deque<Placement> placements_;
   int move_count_ = 0;
+  Duration request_cost_ = 15us;
+  Duration overhead_per_thread_{};  // In each millisecond with requests.
 };
 
 TEST_F(ConnectionPlacerTest, LightConnectionRunsOnTheLoopUntilABurstOrIdleness) {
@@ -102,7 +105,7 @@ TEST_F(ConnectionPlacerTest, LightConnectionRunsOnTheLoopUntilABurstOrIdleness) 
 
 TEST_F(ConnectionPlacerTest, BusyConnectionsOfOneThreadSpreadAndThenStay) {
   std::vector<Placement*> busy_connections;
-  for (int index = 0; index < 16; ++index) {
+  for (int index = 0; index < 8; ++index) {
     Placement& connection = add_placement();
     if (connection.get_location() == 0) busy_connections.push_back(&connection);
   }
@@ -111,7 +114,7 @@ TEST_F(ConnectionPlacerTest, BusyConnectionsOfOneThreadSpreadAndThenStay) {
   std::set<ConnectionPlacer::Location> locations;
   for (const Placement* connection : busy_connections) locations.insert(connection->get_location());
   EXPECT_EQ(locations, (std::set<ConnectionPlacer::Location>{0, 1, 2, 3}));
-  EXPECT_EQ(move_count_, 3);
+  EXPECT_EQ(move_count_, 4);  // One moves twice, because the threads become active in steps.
 
   placements_.clear();
   for (const std::atomic<int64_t>& load : loads_) EXPECT_EQ(load, 0);
@@ -126,11 +129,27 @@ TEST_F(ConnectionPlacerTest, BusyConnectionAvoidsTheThreadOfAnotherPoolsLoad) {
 
 TEST_F(ConnectionPlacerTest, MediumLoadUsesFewerThreadsUntilItIsIdle) {
   const Connections connections = add_placements(16);
-  run_load(connections, 5, 500ms);
-  EXPECT_THAT(count_by_thread(connections), UnorderedElementsAre(8, 8, 0, 0));
+  run_load(connections, 3, 500ms);
+  EXPECT_THAT(count_by_thread(connections), UnorderedElementsAre(16, 0, 0, 0));
   EXPECT_EQ(move_count_, 8);
 
   world_.run_for(2200ms);
+  EXPECT_THAT(count_by_thread(connections), ElementsAre(8, 8, 0, 0));
+}
+
+TEST_F(ConnectionPlacerTest, TheCostOfSmallBatchesKeepsNoFurtherThread) {
+  const Connections connections = add_placements(16);
+  overhead_per_thread_ = 350us;
+  run_load(connections, 15, 500ms);
+  ASSERT_THAT(count_by_thread(connections), ElementsAre(4, 4, 4, 4));
+  run_load(connections, 4, 5000ms);
+  EXPECT_THAT(count_by_thread(connections), UnorderedElementsAre(8, 8, 0, 0));
+}
+
+TEST_F(ConnectionPlacerTest, ASlowCpuGetsMoreThreadsThanItsLoadImplies) {
+  const Connections connections = add_placements(16);
+  request_cost_ = 70us;
+  run_load(connections, 3, 500ms);
   EXPECT_THAT(count_by_thread(connections), ElementsAre(4, 4, 4, 4));
 }
 
