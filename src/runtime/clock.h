@@ -41,6 +41,8 @@ class Clock {
   [[nodiscard]] virtual Duration get_tick_delay(Duration interval) const { return interval; }
   // A hint that a host waits for the next events, so that polling for them is worth a core.
   virtual void request_polling() {}
+  // The same, on a server that sees only a part of the host's requests, at longer intervals.
+  virtual void request_extended_polling() {}
 };
 
 }  // namespace pairstore

@@ -42,7 +42,7 @@ class EventLoop {
     return iteration_meter_;
   }
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
-  void request_polling() { poll_policy_.record_request(wake_time_); }
+  void request_polling(Duration window) { poll_policy_.record_request(wake_time_, window); }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
   BufferPool& get_disk_buffer_pool();
   [[nodiscard]] const std::shared_ptr<ReadAheadMeter>& get_read_ahead_meter() const {

@@ -12,24 +12,32 @@ namespace pairstore {
 class PollPolicy {
  public:
   static constexpr Duration kPollWindow = std::chrono::microseconds(200);
-  static constexpr Duration kRequestDuration = std::chrono::microseconds(400);
+  // Most gaps between one shelf's reads at depth 1 are shorter (journal/6102).
+  static constexpr Duration kExtendedPollWindow = std::chrono::microseconds(1500);
+  // A request lasts for this many of its windows.
+  static constexpr int kWindowsPerRequest = 2;
   static constexpr Duration kContentionThreshold = std::chrono::microseconds(500);
   static constexpr Duration kContentionBackoff = std::chrono::milliseconds(100);
 
   // Returns until when a loop that becomes idle at now polls.
   [[nodiscard]] TimePoint get_poll_deadline(TimePoint now) const {
+    if (now < backoff_end_time_) return now;
     const bool is_host_waiting = credit_ >= kMinCredit && now < request_end_time_;
+    if (is_host_waiting) return now + request_window_;
     const bool is_busy = busy_balance_ >= kMaxBusyBalance / 2;
-    return (is_host_waiting || is_busy) && now >= backoff_end_time_ ? now + kPollWindow : now;
+    return is_busy ? now + kPollWindow : now;
   }
 
   // See Clock::request_polling().
-  void record_request(TimePoint time) { request_end_time_ = time + kRequestDuration; }
+  void record_request(TimePoint time, Duration window) {
+    request_window_ = window;
+    request_end_time_ = time + (kWindowsPerRequest * window);
+  }
 
   // The loop was idle for idle_time, until an event or else until a timer's deadline.
   void record_wait(Duration idle_time, bool has_event) {
     busy_balance_ -= std::min(idle_time, busy_balance_);
-    if (idle_time > kPollWindow) {
+    if (idle_time > request_window_) {
       credit_ = std::max(credit_ - 2, 0);
     } else if (has_event) {
       credit_ = std::min(credit_ + 1, kMaxCredit);
@@ -58,6 +66,7 @@ class PollPolicy {
   int credit_ = 0;
   Duration busy_balance_{};
   TimePoint backoff_end_time_;
+  Duration request_window_ = kPollWindow;  // Of the last request.
   TimePoint request_end_time_;
 };
 

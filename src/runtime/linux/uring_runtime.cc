@@ -93,7 +93,10 @@ class LinuxRuntime final : public UringRuntime {
   }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
   [[nodiscard]] TimePoint get_wake_time() const override { return loop_.get_wake_time(); }
-  void request_polling() override { loop_.request_polling(); }
+  void request_polling() override { loop_.request_polling(PollPolicy::kPollWindow); }
+  void request_extended_polling() override {
+    loop_.request_polling(PollPolicy::kExtendedPollWindow);
+  }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
     return loop_.get_clock().create_timer(std::move(on_expiry));

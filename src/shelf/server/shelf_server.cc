@@ -125,8 +125,10 @@ class PoolShelfServer final : public ShelfServer,
   }
 
   void handle_request(const ReceivedShelfRequest& request, ByteSpan payload) override {
-    if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
+    if (request.disk_index < kFirstDataDiskIndex) {
       runtime_.request_polling();
+    } else if (request.opcode == ShelfOpcode::kRead) {
+      runtime_.request_extended_polling();
     }
     if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id);
     dispatch_request(request, payload);

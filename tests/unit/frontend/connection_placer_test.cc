@@ -58,7 +58,8 @@ class ConnectionPlacerTest : public testing::Test {
       std::vector<Duration> work(loads_.size());
       for (Placement* connection : connections) {
         for (int index = 0; index < request_count; ++index) connection->record_request(8 * kKiB);
-        if (const auto index = connection->get_location()) work[*index] += request_count * request_cost_;
+        if (const auto index = connection->get_location())
+          work[*index] += request_count * request_cost_;
       }
       for (size_t index = 0; index < work.size(); ++index) {
         if (work[index] > Duration::zero()) work[index] += overhead_per_thread_;

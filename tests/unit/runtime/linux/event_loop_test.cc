@@ -171,7 +171,7 @@ class PollPolicyTest : public testing::Test {
     for (int index = 0; index < event_count; ++index) policy_.record_wait(interval, true);
   }
   bool is_polling() {
-    policy_.record_request(now_);
+    policy_.record_request(now_, PollPolicy::kPollWindow);
     return policy_.get_poll_deadline(now_) > now_;
   }
 
@@ -188,10 +188,19 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsAreFrequent) {
   EXPECT_FALSE(is_polling());
 }
 
+TEST_F(PollPolicyTest, AnExtendedRequestPollsForRarerEvents) {
+  constexpr Duration kWindow = PollPolicy::kExtendedPollWindow;
+  policy_.record_request(now_, kWindow);
+  record_events(100, kWindow / 2);
+  EXPECT_EQ(policy_.get_poll_deadline(now_), now_ + kWindow);
+  record_events(10, kWindow * 2);
+  EXPECT_EQ(policy_.get_poll_deadline(now_), now_);
+}
+
 TEST_F(PollPolicyTest, StopsWhenNoHostWaits) {
   record_events(100, PollPolicy::kPollWindow / 2);
   EXPECT_TRUE(is_polling());
-  now_ += PollPolicy::kRequestDuration;
+  now_ += PollPolicy::kWindowsPerRequest * PollPolicy::kPollWindow;
   EXPECT_EQ(policy_.get_poll_deadline(now_), now_);
 }
 
