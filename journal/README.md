@@ -111,6 +111,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5102](5102-read-connections-and-login-storms.md) Read connections, and storms of logins
 - [5103](5103-front-ends-what-remains.md) What remains of the front ends
 - [6101](6101-the-healthy-pairs-tail-was-the-speed-probe.md) The healthy pair's tail was the speed probe
+- [6102](6102-thread-counts-polling-and-the-first-burst.md) Thread counts, polling and the first burst
 
 ## Scheduling and memory
 
