@@ -70,6 +70,7 @@ Task<> SpeedMonitor::sample_delays() {
     const TimePoint start_time = runtime.get_time();
     co_await sleep_for(runtime, interval);
     wakeup_delays[sample_index % kDelaySampleCount] = runtime.get_time() - start_time - interval;
+    if (node_.partner.is_loop_hang_reported()) partner_hang_time_ = runtime.get_time();
     delays <<= 1;
     if (node_.has_traffic()) {
       const uint64_t offset = node_.get_head_offset();
@@ -216,6 +217,11 @@ void SpeedMonitor::evaluate_round(const proto::SpeedReport& partner) {
 
 void SpeedMonitor::evaluate_comparison(const proto::SpeedReport& partner) {
   const TimePoint now = node_.runtime.get_time();
+  // A hang stops the partner's probes too. It would follow the pool, so HangBackoff decides on it.
+  if (!impairment_.is_active() && partner_hang_time_ && now - *partner_hang_time_ < kRoundTimeout) {
+    end_verdict();
+    return;
+  }
   // A controller that loses packets would serve the hosts no better, whatever its partner gets.
   const std::string resource =
       node_.is_network_impaired() ? "" : find_slow_resource(report_, partner, suspicion_);

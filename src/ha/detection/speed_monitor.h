@@ -91,6 +91,7 @@ class SpeedMonitor {
   Dependencies node_;
   uint64_t partner_incarnation_ = 0;
   TimePoint partner_start_time_;  // When this pool first heard from partner_incarnation_.
+  std::optional<TimePoint> partner_hang_time_;  // When a hang of its loops was last reported.
 
   // The rest is for the first pool.
   UsageMeter usage_;
