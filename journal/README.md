@@ -29,6 +29,9 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
 - [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
 - [6301](6301-verdicts-among-eighty-controllers.md) Verdicts among eighty controllers
+- [6302](6302-the-control-plane-at-full-size.md) The control plane at full size
+- [6303](6303-survivors-and-power-losses-on-eight-pairs.md) Survivors and power losses on eight pairs
+- [6304](6304-what-remains-after-forty-pairs.md) What remains after forty pairs
 
 ## Journal and logs
 
@@ -63,6 +66,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6000](6000-a-survivors-pauses-and-latency.md) A survivor's pauses and latency
 - [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 - [6002](6002-forwarding-on-a-full-link.md) Forwarding on a full link
+- [6003](6003-the-partners-receiving-thread.md) The partner's receiving thread
 
 ## Ownership, detection and takeover
 
@@ -112,6 +116,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5102](5102-read-connections-and-login-storms.md) Read connections, and storms of logins
 - [5103](5103-front-ends-what-remains.md) What remains of the front ends
 - [6101](6101-the-healthy-pairs-tail-was-the-speed-probe.md) The healthy pair's tail was the speed probe
+- [6102](6102-thread-counts-polling-and-the-first-burst.md) Thread counts, polling and the first burst
 
 ## Scheduling and memory
 
@@ -320,3 +325,4 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [4950](4950-review-of-replaced-tests.md) Review of replaced tests
 - [5700](5700-promise-check-of-replication-devices-and-local-logs.md) The promise check of replication, devices, tokens and local logs
 - [5750](5750-second-review-of-replaced-tests.md) Second review of replaced tests
+- [6900](6900-third-review-of-replaced-tests.md) Third review of replaced tests
