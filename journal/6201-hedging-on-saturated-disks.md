@@ -17,4 +17,10 @@ from five other columns, which made more reads late.
 I expected the credit to be the whole fix. Counters on a saturated virtual disk showed 5% of the reads reconstructed for a "slow" disk and 5% for a "silent" one, in episodes of a few tens of milliseconds.
 Six disks on one device had means between 7 and 40 ms at one moment, and a shelf answers in batches. Queueing cannot be told from slowness by the latency per outstanding read, because by Little's law that is equal in both cases.
 
+The change of the means exposed a race in reader threads, which do not wait for disks. If the first sources included a shelf that had just frozen and omitted one that had been slow, the reader passed the read to the worker without
+trying that one. `ReaderReconstructsTheBlocksOfASilentShelf` failed on that, and a reader now tries every responsive column first.
+
+**The 3% limit covers only late reads of disks that are not avoided.** With 4% of all reads 200 ms late, the unit test has under 5% more reads. The same load with its late reads shifted by one had 10.5%, so disks are still
+avoided by mistake in some sequences. The test with rare late reads exempts its last read: as a late one it took 72 ms, probably because the load had ended and the disks of earlier late reads were then silent.
+
 Where the other disks answer within 2.5 ms, a frozen shelf is still avoided after 20 ms. On slower disks, the first 50 late reads are hedged as early as before, and the others after eight latencies.

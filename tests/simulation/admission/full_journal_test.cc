@@ -110,12 +110,12 @@ TEST_F(FullJournalTest, LargeWriteGetsItsShareBesideBacklogsOfSmallWrites) {
   expect_progress_beside(start_backlogs(/*volume_count=*/4, 16 * kKiB));
 }
 
-TEST_F(FullJournalTest, WritesThatTheDisksDrainIn8SecondsWaitLessThan15) {
+TEST_F(FullJournalTest, WritesThatTheDisksDrainIn8SecondsWaitLessThan13) {
   limit_checkpoints(128 * kKiB);
   for (size_t index = 0; index < 16; ++index) start_writes(add_writer(8 * kKiB), 16);
   run_for(2min);
   EXPECT_GT(get_journal_fill(), 0.7);
-  EXPECT_LT(get_longest_seconds(), 15);
+  EXPECT_LT(get_longest_seconds(), 13);
 }
 
 class AbruptCapTest : public FullJournalTest {

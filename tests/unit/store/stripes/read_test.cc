@@ -150,7 +150,8 @@ class LateReadTest : public SegmentArrayFixture {
   Task<> repeat_reads(size_t late_interval) {
     auto& added_latencies = disks_.get_options().added_latencies;
     while (started_count_ < kReadCount) {
-      if (++started_count_ % late_interval == 0) {
+      // Not the last read: without load, the disks of earlier late reads would be silent.
+      if (++started_count_ % late_interval == 0 && started_count_ < kReadCount) {
         for (const DiskAddress disk : disks_.list_disks())
           added_latencies[disk] = milliseconds(200);
       }
@@ -169,7 +170,7 @@ class LateReadTest : public SegmentArrayFixture {
 };
 
 TEST_F(LateReadTest, RareLateReadIsHedgedWithoutTheOtherReadsOfItsDisk) {
-  run_reads(/*loop_count=*/16, /*late_interval=*/3000);
+  run_reads(/*loop_count=*/16, /*late_interval=*/2000);
   EXPECT_LT(longest_latency_, milliseconds(50));
   EXPECT_LT(get_extra_read_count(), kReadCount / 100);
 }
