@@ -13,3 +13,8 @@
 | `nvme/reads_wait_for_full_journal`, once at 1b02e5bd | After 48 s of filling the journal, with local logs, the target closed the writer's queue. It does that when it loses the pool, and the logs were not kept. 20 concurrent runs passed in 60 to 65 s; three beside the complete run had not ended after 100 s. Selecting the disk log halves the duration, but was rejected, because it would hide a fault of the default. |
 | `test_pool_leaves_a_lossy_owner[no-sync]`, once in four runs on a loaded machine | Hosts paused for 38 s. The takeover failed twice: one copy of the disk log was torn, and the read of the owner's journal over the lossy link failed. [6001](../6001-accepted-losses-and-overtaken-groups.md#a-group-that-overtakes-another) has the cause and the fix. |
 | `test_policer_under_heavy_load_moves_no_pool`, once at f6cb2ce2 | The owner called its own network impaired, and the pool moved. 28 further runs passed. [Later runs](../6304-what-remains-after-forty-pairs.md#open) did not repeat it. |
+
+## A sound disk that fails one probe
+
+`ShelfThatOnlyPassesTheProbesIsTriedLessAndLessOften` failed after a change of the shelves' threads had shifted its timing. In about half of 40 seeds, with or without that change, a recovered disk failed one probe and
+started again from the smallest, which cost up to 5 s. A failed probe is now repeated once at its size. The test is unchanged, and passed with 20 further seeds.

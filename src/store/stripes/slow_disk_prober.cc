@@ -96,6 +96,8 @@ Task<> SlowDiskProber::probe_disk(size_t disk_index) {
 
   const bool is_success =
       time && (!peer_time || *time <= (kRecoveryFactor * *peer_time) + kProbeTolerance);
+  // One late answer of a sound disk must not discard its earlier successes.
+  if (!std::exchange(history.episode->has_probe_failed, !is_success) && !is_success) co_return;
   history.episode->probe_size = is_success ? 2 * size_bytes : kFirstProbeSize;
   if (!is_success || size_bytes < kLastProbeSize) co_return;
   record_probe("stripes.slow_disk_recovered");

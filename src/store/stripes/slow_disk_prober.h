@@ -23,6 +23,7 @@ class SlowDiskProber {
   struct Episode {
     TimePoint first_probe_time;
     uint64_t probe_size = 0;
+    bool has_probe_failed = false;  // The last one.
   };
 
   struct History {
