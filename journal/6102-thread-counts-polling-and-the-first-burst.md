@@ -53,7 +53,7 @@ With local logs, a shelf sees a third of the reads and no writes. Their gaps exc
 | 200 µs | 137; 141 | 4 |
 | 1.7 ms | 69; 62 | 7 |
 
-The three further cores are the shelves', so only they get a window of 1.5 ms, after a read.
+The three further cores are the shelves', so only they get a window of 1.5 ms, after a read. That gave 102, 80 and 74 µs in three trials, with 2.8 cores on the shelves.
 
 ## What gained nothing
 

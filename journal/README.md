@@ -117,6 +117,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5103](5103-front-ends-what-remains.md) What remains of the front ends
 - [6101](6101-the-healthy-pairs-tail-was-the-speed-probe.md) The healthy pair's tail was the speed probe
 - [6102](6102-thread-counts-polling-and-the-first-burst.md) Thread counts, polling and the first burst
+- [6103](6103-many-hosts-and-what-remains.md) Many hosts, the gateway and NVMe, and what remains
 
 ## Scheduling and memory
 
