@@ -37,9 +37,11 @@ class MobileVolume:
         if self.host.protocol == "nbd":
             self.gateway = self.hosts.start_gateway(self.host, [self.volume], "--reset")
         self.client = self.hosts.start_client(self.host, self.volume, is_mobile=True)
+        # A move that ends without a connected host changes the volume's subsystem and NSID.
+        if self.host.protocol == "nvme":
+            wait_until(self.client.has_reply, f"client {self.client.id} has a path", 150)
 
     def stop_load(self):
-        # A move that ends without a connected host changes the volume's subsystem.
         if self.host.protocol == "nvme":
             wait_until(self.end_move, f"{self.volume.name} is not moving", 150, interval=0.5)
         self.client.process.terminate()

@@ -7,6 +7,7 @@ import os
 import random
 import subprocess
 import tomllib
+from pathlib import Path
 
 from harness.client_processes import is_listening
 from harness.cluster import BUILD_DIRECTORY
@@ -49,6 +50,11 @@ class Client:
     host: Host
     volume: Volume
     process: subprocess.Popen
+    record_path: Path
+
+    def has_reply(self):
+        with self.record_path.open() as record:
+            return any(line.startswith("C ") for line in record)
 
     def wait_for_exit(self):
         exit_status = self.process.wait(DRAIN_TIMEOUT_SECONDS)
@@ -169,7 +175,7 @@ class RecordingHosts:
                    argument]
         process = self.cluster.start_process(command, "clients", environment)
         wait_until(record_path.exists, f"client {client_id} handles SIGTERM", interval=0.01)
-        return Client(client_id, host, volume, process)
+        return Client(client_id, host, volume, process, record_path)
 
 
 class SnapshotSet:

@@ -108,9 +108,8 @@ class StaticVolumes:
         client = generator.choice([client for client in self.clients
                                    if client.volume.name.endswith("native")])
         # One that has not opened its volume has not fenced its own predecessor.
-        with (self.cluster.record_directory / f"{client.id}.record").open() as record:
-            if "\nI " not in record.read(4096):
-                return
+        if not client.has_reply():
+            return
         self.cluster.log(f"kill client {client.id} of {client.volume.name}")
         self.hosts.killed_client_ids.add(client.id)
         client.process.kill()
