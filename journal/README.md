@@ -325,5 +325,6 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [4900](4900-promise-check-of-0.2.0.md) The promise check of 0.2.0
 - [4950](4950-review-of-replaced-tests.md) Review of replaced tests
 - [5700](5700-promise-check-of-replication-devices-and-local-logs.md) The promise check of replication, devices, tokens and local logs
+- [6700](6700-promise-check-of-compression-and-live-moves.md) The promise check of compression and live moves
 - [5750](5750-second-review-of-replaced-tests.md) Second review of replaced tests
 - [6900](6900-third-review-of-replaced-tests.md) Third review of replaced tests
