@@ -59,7 +59,7 @@ They compared the contents with a model, and are not in the tree.
 
 ## Failures of the check itself
 
-Each was corrected. Only the first run, and two that failed in their set-up, are not counted above.
+Each was corrected. The table omits the run with the first of them, and three runs that ended in their set-up, one of them at the regression.
 
 - The NVMe and iSCSI initiators exceeded their queues' sizes.
 - A killed client's unanswered trim hid a later trim, so three snapshots seemed out of order. The same record passes now.
