@@ -42,8 +42,8 @@ the activation. Reporting a transition instead costs 2 s (`ALUA_RTPG_RETRY_DELAY
 The source refuses every write after the commit. The new case is a write that a host has sent to the destination *before* the cutover, abandoned, and retried in the source. The activation therefore
 counts as a new epoch of that host's paths: iSCSI needs an answered ping or status, and NVMe an answered ANA event. Without either rule, `DestinationRefusesAWriteFromBeforeTheCutover` fails.
 
-The history of COMPARE AND WRITE cannot move, because its digests are of ciphertext. The first four attempts of a cutover wait until it is empty. An entry of a lost connection can stay for good, so later attempts do not wait,
-and a retry in the destination would then get MISCOMPARE.
+The history of COMPARE AND WRITE cannot move, because its digests are of ciphertext. The first four attempts of a cutover wait until it is empty. An entry of a lost connection can stay for good, so the move then fails.
+The first version went on instead, and a retry in the destination would have got MISCOMPARE. Only `--ignore-host-paths` still does that.
 
 ## Who is waited for
 

@@ -12,6 +12,8 @@ constexpr Duration kHoldDuration = std::chrono::milliseconds(150);
 constexpr int kShortHoldCount = 8;
 // After this many, each one halves the hosts' write rate, so that less is left for the next.
 constexpr int kUnlimitedHoldCount = 4;
+// After this many have expired only because of a COMPARE AND WRITE, the move fails.
+constexpr int kMaxComparisonHoldCount = 4;
 constexpr uint64_t kFirstWriteLimit = 4 * kMiB;  // In bytes per second.
 constexpr Duration kDelayAfterExpiredHold = std::chrono::milliseconds(500);
 // A hold follows a pass that is this short.
@@ -26,14 +28,20 @@ Task<Status> Cutover::catch_up_and_commit() {
   Status preparation = co_await add_destination_ids();
   if (preparation) preparation = co_await prepare_pools();
   if (!preparation) co_return preparation;
+  int comparison_hold_count = 0;
   for (int expired_count = 0;; ++expired_count) {
     const Status status = co_await catch_up_and_wait_for_paths();
     if (!status) co_return status;
     const Duration hold_duration = kHoldDuration * std::max(1, expired_count + 2 - kShortHoldCount);
     const Result<bool> is_committed =
-        co_await hold_and_commit(hold_duration, expired_count < kUnlimitedHoldCount);
-    if (!is_committed) co_return forward_error(is_committed);
-    if (*is_committed) co_return Status();
+        co_await hold_and_commit(hold_duration, comparison_hold_count < kMaxComparisonHoldCount);
+    if (is_committed) {
+      if (*is_committed) co_return Status();
+    } else if (is_committed.error().code != ErrorCode::kAlreadyExists ||
+               (++comparison_hold_count == kMaxComparisonHoldCount &&
+                !context_.ignores_host_paths)) {
+      co_return forward_error(is_committed);
+    }
     record_probe("move.hold_expired");
     if (expired_count >= kUnlimitedHoldCount) context_.lower_write_limit(kFirstWriteLimit);
     co_await sleep_for(context_.clock, kDelayAfterExpiredHold);
@@ -107,6 +115,7 @@ Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_
   record_probe("move.hold_requested");
   hold_time_ = context_.clock.get_time();
   const TimePoint deadline = hold_time_ + hold_duration;
+  Result<bool> outcome = false;
   // Writes that were waiting for journal space can still be applied after the hold has started.
   while (context_.clock.get_time() < deadline) {
     const auto copied_bytes =
@@ -126,9 +135,14 @@ Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_
     commit.set_awaits_comparisons(awaits_comparisons && has_standby_mappings());
     const Status status = co_await context_.source.execute_command(command);
     if (status) co_return true;
-    if (status.error().code != ErrorCode::kFailedPrecondition) co_return forward_error(status);
+    if (status.error().code == ErrorCode::kFailedPrecondition) {
+      outcome = false;
+    } else {
+      outcome = forward_error(status);
+      if (status.error().code != ErrorCode::kAlreadyExists) break;
+    }
   }
-  co_return false;
+  co_return outcome;
 }
 
 }  // namespace pairstore

@@ -62,8 +62,8 @@ Status ExportTracker::check_command(const proto::Command& command) const {
     const Round& round = entry->second.round;
     if (round.log_state == MoveQueryResult::VALID &&
         round.log_position + round.log.size() == move.commit_export().log_position() &&
-        has_unchanged_volumes(move.move_id(), round) && can_stock_hosts_switch(move, round)) {
-      return {};
+        has_unchanged_volumes(move.move_id(), round) && can_stock_hosts_switch(move)) {
+      return move.commit_export().awaits_comparisons() ? check_no_comparisons(round) : Status();
     }
   }
   record_probe("move.commit_refused");
@@ -251,17 +251,23 @@ bool ExportTracker::has_unchanged_volumes(uint64_t move_id, const Round& round) 
                             &MoveItem::SerializeAsString, &MoveItem::SerializeAsString);
 }
 
-bool ExportTracker::can_stock_hosts_switch(const proto::MoveCommand& command,
-                                           const Round& round) const {
-  if (!command.serves_stock_hosts()) return true;
-  const proto::MoveCommand::CommitExport& commit = command.commit_export();
-  // The destination could not tell the retry of such a command from a new one.
-  const auto has_comparison = [this](const MoveItem& item) {
-    return comparisons_.has_volume(item.id());
-  };
-  if (commit.awaits_comparisons() && absl::c_any_of(round.volumes, has_comparison)) return false;
-  return exports_.list_users(*exports_.find_export(command.move_id())).host_digest() ==
-         commit.host_digest();
+bool ExportTracker::can_stock_hosts_switch(const proto::MoveCommand& command) const {
+  return !command.serves_stock_hosts() ||
+         exports_.list_users(*exports_.find_export(command.move_id())).host_digest() ==
+             command.commit_export().host_digest();
+}
+
+// The destination could not tell the retry of such a command from a new one.
+Status ExportTracker::check_no_comparisons(const Round& round) const {
+  for (const MoveItem& item : round.volumes) {
+    if (!comparisons_.has_volume(item.id())) continue;
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "a host has not acknowledged a COMPARE AND WRITE of '{}', and its retry would "
+        "miscompare after the move; try again later, or disconnect the host in order",
+        item.name());
+  }
+  return {};
 }
 
 MoveItem ExportTracker::describe_item(Round& round, const Volume& volume) const {

@@ -88,8 +88,8 @@ class ExportTracker {
   [[nodiscard]] std::vector<proto::MoveItem> describe_volumes(uint64_t move_id) const;
   [[nodiscard]] bool has_unchanged_volumes(uint64_t move_id, const Round& round) const;
   // For a commit_export.
-  [[nodiscard]] bool can_stock_hosts_switch(const proto::MoveCommand& command,
-                                            const Round& round) const;
+  [[nodiscard]] bool can_stock_hosts_switch(const proto::MoveCommand& command) const;
+  [[nodiscard]] Status check_no_comparisons(const Round& round) const;
   proto::MoveItem describe_item(Round& round, const Volume& volume) const;
   void list_items(const proto::MoveQuery& query, Round& round,
                   proto::MoveQueryResult& result) const;

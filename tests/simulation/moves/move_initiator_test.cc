@@ -248,6 +248,29 @@ INSTANTIATE_TEST_SUITE_P(Protocols, MoveInitiatorTest,
                          testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
                          [](const auto& test) { return format_protocol(test.param); });
 
+TEST(MoveComparisonTest, OnlyAnUnacknowledgedCompareAndWriteCancelsTheMove) {
+  for (const bool is_acknowledged : {true, false}) {
+    InitiatorCluster cluster(HostProtocol::kIscsi);
+    MultipathHost& host = *cluster.host;
+    host.connect_pool(cluster.pairs[1].get_pool());
+    ASSERT_EQ(cluster.write_block(host, 1), BlockResult::Outcome::kSuccess);
+    Bytes data(2 * kSectorSize, std::byte{2});
+    std::fill_n(data.begin(), kSectorSize, std::byte{1});
+    auto& path = dynamic_cast<IscsiMultipathPath&>(*host.paths[0]);
+    const iscsi::CommandRequest request{.cdb = "89000000000000000000000000010000", .data = data};
+    ASSERT_EQ(cluster.world.run_task(path.execute_request(request)).value().status,
+              scsi::StatusCode::kGood);
+    if (!is_acknowledged) path.delay_write({.block = 1, .value = 1});  // Abandons the session.
+    const auto result =
+        cluster.world.run_task(cluster.drive_move(cluster.begin_move(0, 1, {"data"})));
+    ASSERT_EQ(result.has_value(), is_acknowledged);
+    if (!is_acknowledged) {
+      EXPECT_THAT(result.error().message, testing::HasSubstr("COMPARE AND WRITE of 'data'"));
+    }
+    EXPECT_EQ(cluster.write_block(host, 3), BlockResult::Outcome::kSuccess);
+  }
+}
+
 TEST(MoveReservationTest, NewSessionsTakeOverTheRegistrations) {
   enum Action : uint8_t { kRegister = 0, kReserve = 1, kPreempt = 4 };
   InitiatorCluster cluster(HostProtocol::kIscsi);
