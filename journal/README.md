@@ -25,6 +25,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5200](5200-what-the-slowest-requests-wait-for.md) What the slowest requests wait for
 - [5203](5203-what-remains-of-the-tail-and-the-disk-rows.md) What remains of the tail and the disk rows
 - [5204](5204-where-the-time-goes-at-9fa95ba1.md) Where the time goes at 9fa95ba1
+- [6204](6204-where-the-time-goes-at-74e3d3b5.md) Where the time goes at 74e3d3b5
 - [5300](5300-two-pairs-on-separate-machines.md) Two pairs on separate machines
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
 - [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
