@@ -199,6 +199,8 @@ def test_move_waits_while_an_nvme_host_reconnects(
     path = host.connect_path("pair0-b" if has_takeover else "pair0-a")
     assert path.write_sector(namespace_id, b"2") == SUCCESS
     path.disconnect()
+    if has_takeover:  # The host counts until it has left each controller that it has used.
+        host.connect_path("pair0-a").disconnect()
     wait_for_end_of_moves(cluster, "data", "pair1-a-pool0")
 
 
