@@ -8,6 +8,8 @@
 
 ## Unexplained
 
+[6802](6802-failures-of-later-runs.md) has what was found later.
+
 | Test | What is known |
 |---|---|
 | `nvme/reads_wait_for_full_journal`, once at 1b02e5bd | After 48 s of filling the journal, with local logs, the target closed the writer's queue. It does that when it loses the pool, and the logs were not kept. 20 concurrent runs passed in 60 to 65 s; three beside the complete run had not ended after 100 s. Selecting the disk log halves the duration, but was rejected, because it would hide a fault of the default. |
