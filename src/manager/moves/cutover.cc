@@ -14,6 +14,8 @@ constexpr int kShortHoldCount = 8;
 constexpr int kUnlimitedHoldCount = 4;
 // After this many have expired only because of a COMPARE AND WRITE, the move fails.
 constexpr int kMaxComparisonHoldCount = 4;
+// An idle NVMe host acknowledges one only with its next keep-alive.
+constexpr Duration kDelayAfterComparisonHold = std::chrono::seconds(4);
 constexpr uint64_t kFirstWriteLimit = 4 * kMiB;  // In bytes per second.
 constexpr Duration kDelayAfterExpiredHold = std::chrono::milliseconds(500);
 // A hold follows a pass that is this short.
@@ -33,14 +35,17 @@ Task<Status> Cutover::catch_up_and_commit() {
     const Status status = co_await catch_up_and_wait_for_paths();
     if (!status) co_return status;
     const Duration hold_duration = kHoldDuration * std::max(1, expired_count + 2 - kShortHoldCount);
-    const Result<bool> is_committed =
-        co_await hold_and_commit(hold_duration, comparison_hold_count < kMaxComparisonHoldCount);
-    if (is_committed) {
-      if (*is_committed) co_return Status();
-    } else if (is_committed.error().code != ErrorCode::kAlreadyExists ||
-               (++comparison_hold_count == kMaxComparisonHoldCount &&
-                !context_.ignores_host_paths)) {
-      co_return forward_error(is_committed);
+    Status comparison_status;
+    const Result<bool> is_committed = co_await hold_and_commit(
+        hold_duration, comparison_hold_count < kMaxComparisonHoldCount, comparison_status);
+    if (!is_committed) co_return forward_error(is_committed);
+    if (*is_committed) co_return Status();
+    if (!comparison_status) {
+      ++comparison_hold_count;
+      if (comparison_hold_count == kMaxComparisonHoldCount && !context_.ignores_host_paths) {
+        co_return comparison_status;
+      }
+      co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
     }
     record_probe("move.hold_expired");
     if (expired_count >= kUnlimitedHoldCount) context_.lower_write_limit(kFirstWriteLimit);
@@ -108,14 +113,14 @@ Task<Status> Cutover::copy_snapshot_changes() {
   co_return co_await add_destination_ids();
 }
 
-Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_comparisons) {
+Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_comparisons,
+                                            Status& comparison_status) {
   const auto listing = co_await context_.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
 
   record_probe("move.hold_requested");
   hold_time_ = context_.clock.get_time();
   const TimePoint deadline = hold_time_ + hold_duration;
-  Result<bool> outcome = false;
   // Writes that were waiting for journal space can still be applied after the hold has started.
   while (context_.clock.get_time() < deadline) {
     const auto copied_bytes =
@@ -135,14 +140,13 @@ Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_
     commit.set_awaits_comparisons(awaits_comparisons && has_standby_mappings());
     const Status status = co_await context_.source.execute_command(command);
     if (status) co_return true;
-    if (status.error().code == ErrorCode::kFailedPrecondition) {
-      outcome = false;
-    } else {
-      outcome = forward_error(status);
-      if (status.error().code != ErrorCode::kAlreadyExists) break;
+    const bool has_comparison = status.error().code == ErrorCode::kAlreadyExists;
+    if (!has_comparison && status.error().code != ErrorCode::kFailedPrecondition) {
+      co_return forward_error(status);
     }
+    comparison_status = has_comparison ? status : Status();
   }
-  co_return outcome;
+  co_return false;
 }
 
 }  // namespace pairstore

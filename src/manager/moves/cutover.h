@@ -28,8 +28,9 @@ class Cutover {
   // Copies the logged changes until few remain, and every stock host can switch to the destination.
   Task<Status> catch_up_and_wait_for_paths();
   // Returns false if the hold has expired before the commit.
-  // Fails with kAlreadyExists if a COMPARE AND WRITE was the last obstacle when the hold expired.
-  Task<Result<bool>> hold_and_commit(Duration hold_duration, bool awaits_comparisons);
+  // comparison_status then has an error if a COMPARE AND WRITE was the last obstacle.
+  Task<Result<bool>> hold_and_commit(Duration hold_duration, bool awaits_comparisons,
+                                     Status& comparison_status);
 
   MoveContext& context_;
   const ImageMap& images_;
