@@ -59,7 +59,8 @@ def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:
     limit_checkpoints(cluster, slow_pair, "1")
     cluster.run_dev("resume", "manager")
     wait_until(lambda: str(cluster.run_json("volume", "show", "data")["pool"]) == "pair1-a-pool0")
-    assert [move["state"] for move in list_moves(cluster)] == ["committed"]
+    wait_until(lambda: [move["state"] for move in list_moves(cluster)] == ["committed"],
+               "the source has recorded the commit")
 
 
 def verify_contents(cluster: Cluster, expected: dict[str, bytes]) -> None:
