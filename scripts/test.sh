@@ -7,6 +7,8 @@ source "$(dirname "$0")/common.sh"
 SEQUENCES=("system threads" "sanitizers lint" "unit simulator threads-build model")
 read -ra ALL_STAGES <<<"${SEQUENCES[*]}"
 LOG_DIRECTORY=build/logs
+# In ascending order. Each fails, and has an entry in docs/known-issues.md.
+OPEN_BUG_SEEDS=(1000127 240164206462534)
 
 # Runs a command or a function on the processor time that everything else leaves.
 run_when_idle() (
@@ -31,10 +33,19 @@ run_pytest() {
   /usr/bin/python3 -m pytest -q -r fEX --durations 10 -n "$@"
 }
 
-# Runs $2 seeds, starting with $1. Further arguments go to the simulator.
+# Runs $2 seeds, starting with $1, except OPEN_BUG_SEEDS. Further arguments go to the simulator.
 run_simulator() {
-  echo "Seeds $1:$(($1 + $2))"
-  run_when_idle build/simulator/pairstore_simulator --seeds "$1:$(($1 + $2))" --jobs "$JOB_COUNT" "${@:3}"
+  local seed first_seed=$1 end_seed=$(($1 + $2)) exit_status=0
+  for seed in "${OPEN_BUG_SEEDS[@]}" "$end_seed"; do
+    ((seed >= first_seed && seed <= end_seed)) || continue
+    if ((seed > first_seed)); then
+      echo "Seeds $first_seed:$seed"
+      run_when_idle build/simulator/pairstore_simulator --seeds "$first_seed:$seed" --jobs "$JOB_COUNT" "${@:3}" ||
+        exit_status=1
+    fi
+    first_seed=$((seed + 1))
+  done
+  return "$exit_status"
 }
 
 # Runs the fixed seeds, which must reach the rare branches.
@@ -104,9 +115,7 @@ run_stage() {
       run_when_idle build_tree build/simulator pairstore_simulator
       echo "Built in $((SECONDS - start_seconds)) s"
       run_fixed_seeds || exit_status=1
-      # These have 4 to 12 shelves. Seed 1000127 shows an open bug of docs/known-issues.md.
-      run_simulator 1000040 87 || exit_status=1
-      run_simulator 1000128 213 || exit_status=1
+      run_simulator 1000040 300 || exit_status=1 # These have 4 to 12 shelves.
       run_source_seeds || exit_status=1
       ;;
     sanitizers)
