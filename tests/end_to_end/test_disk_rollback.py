@@ -77,7 +77,7 @@ def test_file_that_is_replaced_under_an_idle_shelf_is_reported(cluster):
     fill_volume(cluster, "db", CONTENTS)
     restore_files(paths)
     cluster.wait_for_pools("pair0-a", failed_disk_count=1)
-    assert "was removed" in cluster.get_node(SHELVES[0])["reason"]
+    wait_until(lambda: "was removed" in cluster.get_node(SHELVES[0])["reason"], "status says why")
     cluster.run("disk", "replace", f"{SHELVES[0]}/{POOL}-data0")
     expect_full_redundancy(cluster)
 
