@@ -46,7 +46,9 @@ class WorkerThread final : public WorkerHandle {
   }
   ~WorkerThread() override { runtime_->stop(); }
 
-  void set_name(const char* name) override { pthread_setname_np(thread_.native_handle(), name); }
+  void set_name(const char* name) override { pthread_setname_np(thread_.native_handle(), name);
+  const char* v = getenv("X_BATCH"); const sched_param p{};
+  if (v) pthread_setschedparam(thread_.native_handle(), std::string(v).contains(name) ? SCHED_BATCH : SCHED_OTHER, &p); }
 
  private:
   std::unique_ptr<UringRuntime> runtime_;
