@@ -75,6 +75,7 @@ ROWS = {
     "volume-sectors": Row(target.make_volume_scenario("write", block_size=512), ONE_VOLUME),
     "streams": Row(target.measure_streams, ONE_VOLUME, 1),
     "volume-nbd": Row(target.measure_gateway, ONE_VOLUME),
+    "volume-nbd2": Row(lambda testbed: (__import__("os").environ.update(SNDBUF="1"), target.measure_gateway(testbed), __import__("os").environ.pop("SNDBUF"))[1], ONE_VOLUME),
     "scan": Row(measure_scan),
     "scan-kill": Row(measure_scan_through_kill),
     "sent": Row(measure_sent_bytes),

@@ -36,8 +36,8 @@ def make_affinity_prefix(cpus: list[int]) -> list[str]:
 def start_load(cluster: Cluster, volumes: list[str], host_count: int,
                thread_count: int) -> BenchProcess:
     return BenchProcess(cluster, *volumes, hosts=host_count, queue_depth=QUEUE_DEPTH,
-                        block_size="8K", threads=thread_count, duration="1h", timeout="200s",
-                        interval="1s", overwrite=True)
+                        block_size="8K", threads=thread_count, duration="100s", timeout="200s",
+                        interval="250ms", overwrite=True)
 
 
 def measure_hosts(cluster: Cluster, load_cluster: Cluster, volumes: list[str], host_count: int,
@@ -54,8 +54,11 @@ def measure_hosts(cluster: Cluster, load_cluster: Cluster, volumes: list[str], h
         time.sleep(duration_seconds)
         report = load.stop()
     rate = statistics.median(
-        interval["write_count"]
-        for interval in report["timeline"][WARM_UP_SECONDS:int(stall_start_seconds)])
+        4 * interval["write_count"]
+        for interval in report["timeline"][4 * WARM_UP_SECONDS:int(4 * stall_start_seconds)])
+    if host_count > 1000:
+        print(round(stall_start_seconds*4), " ".join(f"{x['write_count']//1000}/{x['longest_pause_ms']/1000:.1f}" for x in report["timeline"]), "resends", report["resend_count"], "send", report["send_delay"]["max_us"])
+        print(*(l[11:23] + l[l.find('"message"'):][10:130] for l in cluster.read_logs()["pair0-b"].splitlines()[-3:]), sep="\n")
     return (f"{host_count} hosts: {rate:.0f} writes/s; a full queue takes "
             f"{host_count * QUEUE_DEPTH / rate:.2f} s; after a stall of {STALL_SECONDS} s, status "
             f"took {status_seconds:.2f} s and the last host "

@@ -121,6 +121,7 @@ class SocketListener final : public Listener, private EventSource {
         return;
       }
       is_failure_logged_ = false;
+      if (int size = 1 << 20; getenv("SNDBUF") && address_.port == 0) setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(size));
       sampler_.add_accepted_socket(socket, address_);
       auto stream = adopt_socket_stream(loop_, std::move(socket), address_);
       if (stream) (*on_accept)(std::move(*stream));
