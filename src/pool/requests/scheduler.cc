@@ -198,12 +198,13 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   const TimePoint now = clock_.get_wake_time();
 
   // 1. Its turn, if it competes with the waiting requests for a window or for the journal's space.
-  const bool is_heavy = loads_.has_lighter_neighbour(context.request.volume_id, cost);
+  static const bool bound = getenv("BOUND");
+  const bool is_heavy = !bound && loads_.has_lighter_neighbour(context.request.volume_id, cost);
   const bool is_overtaking = is_arrival && !resource.queue.is_empty();
   // The requests that wait for the journal's space may need a deletion in order to get it.
   const bool is_urgent = resource.is_stopped && !is_paused_ && cost.uses_journal &&
                          WritePath::is_for_deletion(context, request.payload.get_bytes());
-  if (is_overtaking && !is_urgent && (is_heavy || resource.is_stopped) &&
+  if (is_overtaking && !is_urgent && (bound || is_heavy || resource.is_stopped) &&
       !resource.queue.is_next(request)) {
     return {Attempt::kSkip};
   }
