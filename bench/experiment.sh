@@ -5,7 +5,7 @@ case $n in
 0) bench/many_hosts.py 20 500 2400 --duration 4 2>&1 | tail -n 8;;
 1) bench/many_hosts.py 20 500 2400 --duration 4 --cpus 6 2>&1 | tail -n 8;;
 2) d volume-nbd volume-nbd2 --trials 3 --duration 2; ;;
-3) d roofline depth-1 target target-survivor target-capacity --trials 1 --duration 4;;
+3) d depth-1 --trials 3 --duration 2;;
 4) d target-capacity target-nvme --trials 1 --duration 3;;
 5) BOUND=1 bench/many_hosts.py 2400 --duration 4 2>&1 | tail -n 8;;
 esac
