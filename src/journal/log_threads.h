@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "runtime/runtime.h"
+#include "journal/experiment.h"
 
 namespace pairstore {
 
@@ -45,6 +46,7 @@ class LogThreads {
   }
   // True if the threads exist and are to do the work.
   [[nodiscard]] bool is_active() const {
+    if (get_switch(1)) return get_switch(1) == 2;
     return !threads_.empty() && (is_forced_ || runtime_.get_wake_time() < active_end_time_);
   }
   // The same for one batch of a local log. Batches grow when their writer falls behind.

@@ -81,7 +81,7 @@ void DiskLogWriter::write_group() {
 }
 
 bool DiskLogWriter::can_start_group(bool is_small) const {
-  if (groups_.size() < kMaxOutstandingGroupCount) return true;
+  if (groups_.size() < kMaxOutstandingGroupCount + get_switch(4)) return true;
   if (!supports_feature(feature_level_, Feature::kPipelinedGroups) ||
       groups_.size() >= kMaxWritesPerShelf) {
     return false;
@@ -260,7 +260,7 @@ std::optional<size_t> DiskLogWriter::find_forwarding_peer(size_t shelf_index,
       end_offset_ - durable_offset_ >= min_backlog_bytes ||
       (groups_.size() > 1 && write_latency_.get_mean() >= kMinForwardedLatency &&
        end_offset_ - durable_offset_ >= kMinPipelinedGroupSize);
-  if (!has_backlog) return std::nullopt;
+  if (!has_backlog || get_switch(3)) return std::nullopt;
   // A hedge compares the shelves, which must then not depend on each other.
   if (!may_forward_ || hedge_end_time_ || !can_forward(shelf_index) ||
       forwarding_backoff_.is_suspended(clock_.get_wake_time())) {
@@ -381,6 +381,7 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
   }
   write.is_complete = true;
   const Duration latency = clock_.get_time() - write.start_time;
+  shelf_samples.add(latency); if (write.is_forwarded) ++forwarded_count;
   if (!write.is_forwarded) shelf_latencies_[shelf_index].add_sample(latency);
   // Only the fastest shelf is sampled, so that a slow one does not raise its own timeout.
   if (!write.is_forwarded && std::ranges::all_of(shelf_logs_, [&](const ShelfLog& other) {

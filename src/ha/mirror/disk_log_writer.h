@@ -58,6 +58,7 @@ class DiskLogWriter {
   // These shelves are not written, even if they return.
   void set_excluded_shelves(std::bitset<kQuorumShelfCount> shelves);
 
+  Samples shelf_samples; size_t forwarded_count = 0;
  private:
   struct Write {
     uint64_t begin_offset;

@@ -71,7 +71,7 @@ bool LogRequestSender::try_send_requests(const Range& range,
   const uint64_t first_verified_offset = std::max(range.begin_offset, range.verified_offset);
   // The thread stores a group's parity before it runs a later callback.
   if (thread_ == nullptr ||
-      (!threads_.is_active() && !range.is_ordered && data.size() < kMinThreadedSize &&
+      (!threads_.is_active() && !range.is_ordered && (data.size() < kMinThreadedSize || get_switch(2)) &&
        range.end_offset <= ring_.get_stable_offset())) {
     if (!ring_.verify_records(first_verified_offset, range.end_offset)) return false;
     Requests requests = make_requests();

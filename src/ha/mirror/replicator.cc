@@ -268,7 +268,7 @@ Task<> Replicator::resynchronize_mirror() {
     return partner != nullptr && partner->has_mailbox() && check_partner_feature_level(*partner) &&
            describe_bypass().empty() && !node_.health.is_resync_deferred();
   });
-  record_probe("resync.started");
+  node_.logger.log_info("E resync.started used {}M", ring_.get_used_bytes() >> 20);
   update_record([this](proto::MailboxRecord& record) {
     record.set_mirror_state(proto::MIRROR_STATE_RESYNCING);
     record.set_partner_journal_id(generate_journal_id(node_.runtime));
@@ -281,7 +281,7 @@ Task<> Replicator::resynchronize_mirror() {
   connect_mirror(/*is_continuation=*/false);
   drop_mirror_below_partner_level();
   co_await condition_.wait_until([this] { return !is_mirror_working() || mirror_->is_accepted(); });
-  catch_up_base_offset_ = get_committed_position().offset;
+  node_.logger.log_info("E accepted"); catch_up_base_offset_ = get_committed_position().offset;
   co_await condition_.wait_until([this] {
     return !is_mirror_working() ||
            mirror_->get_acknowledged_offset() >= get_committed_position().offset;
@@ -290,7 +290,7 @@ Task<> Replicator::resynchronize_mirror() {
   if (!is_mirror_working()) co_return;
 
   // After a restart, records that an earlier epoch acknowledged can still await their commit here.
-  record_probe("resync.caught_up");
+  node_.logger.log_info("E resync.caught_up used {}M", ring_.get_used_bytes() >> 20);
   is_mirror_required_ = true;
   const bool is_sync_enabled = node_.get_settings().journal.sync;
   co_await condition_.wait_until([&] {
@@ -308,7 +308,7 @@ Task<> Replicator::resynchronize_mirror() {
   co_await mailbox_.wait_until_durable();
   if (!is_mirror_working()) co_return;
 
-  record_probe("resync.finished");
+  node_.logger.log_info("E resync.finished used {}M", ring_.get_used_bytes() >> 20);
   last_mirror_failure_.clear();
   node_.logger.make_event_logger("mirror").log_info("the mirror on {} is in sync",
                                                     node_.get_partner_name());
@@ -326,7 +326,7 @@ Task<> Replicator::switch_to_local_logs() {
            (!has_unlogged_records_ && local_log_monitor_.get_obstacle().empty());
   });
   if (!is_mirror_working()) co_return;
-  record_probe("local_log.required");
+  node_.logger.log_info("E local_log.required used {}M", ring_.get_used_bytes() >> 20);
   are_local_logs_required_ = true;
   const uint64_t committed_offset =
       std::max(get_committed_position().offset, mailbox_.get_record().committed().offset());
@@ -341,10 +341,10 @@ Task<> Replicator::switch_to_local_logs() {
     record.add_local_log_ids(node_.local_log.get_id());
     record.add_local_log_ids(mirror_->get_local_log().log_id);
   });
-  record_probe("local_log.named");
+  node_.logger.log_info("E local_log.named used {}M", ring_.get_used_bytes() >> 20);
   co_await mailbox_.wait_until_durable();
   if (!is_mirror_working()) co_return;
-  record_probe("local_log.replaced_disk_log");
+  node_.logger.log_info("E local_log.replaced_disk_log used {}M", ring_.get_used_bytes() >> 20);
   disk_log_.stop();
   advance_commit();
 }
@@ -459,6 +459,7 @@ void Replicator::send_records() {
   disk_log_.write_group();
   if (ring_.get_head() != get_flushed_position()) {
     flushed_positions_.push_back(ring_.get_head());
+ flush_times_.push_back(node_.runtime.get_wake_time()); ++flush_count_; active_count_ += node_.log_threads.is_active();
     node_.partner.record_pool_activity();
   }
   // Read first, so that a parity that is stored during this call is either sent or awaited.
@@ -513,6 +514,7 @@ void Replicator::advance_commit() {
   const Lsn previous_lsn = committed.lsn;
   const uint64_t limit = get_commit_limit();
   while (!flushed_positions_.empty() && flushed_positions_.front().offset <= limit) {
+    commit_samples_.add(node_.runtime.get_time() - flush_times_.front(), flushed_positions_.front().lsn - committed.lsn); flush_times_.pop_front();
     committed = flushed_positions_.front();
     flushed_positions_.pop_front();
   }
@@ -523,6 +525,7 @@ void Replicator::advance_commit() {
 }
 
 void Replicator::handle_tick() {
+  if (get_switch(0) && ++tick_count_ % get_switch(0) == 0) node_.logger.log_info("P commit {} shelf {} fwd {} act {}/{} used {}M", commit_samples_.take(), disk_log_.shelf_samples.take(), std::exchange(disk_log_.forwarded_count, 0), std::exchange(active_count_, 0), std::exchange(flush_count_, 0), ring_.get_used_bytes() >> 20);
   disk_log_.retry_failed_writes();
   node_.local_log.write_records(get_committed_position());
   monitor_local_logs();
@@ -561,7 +564,7 @@ void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> ch
     change(record);
     if (has_local_logs(record) && !pairstore::is_in_sync(record) && !record.has_fallback() &&
         record.checkpoint().offset() >= record.local_log_end().offset()) {
-      record_probe("local_log.released");
+      node_.logger.log_info("E local_log.released used {}M", ring_.get_used_bytes() >> 20);
       release_local_logs(/*is_complete=*/node_.get_settings().journal.sync, record);
       condition_.notify_all();
     }

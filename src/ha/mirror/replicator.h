@@ -116,6 +116,7 @@ class Replicator final : public Replication {
   bool is_parity_awaited_ = false;
   std::unique_ptr<Timer> flush_timer_;
   PeriodicTimer tick_timer_;
+  Samples commit_samples_; std::deque<TimePoint> flush_times_; int tick_count_ = 0; size_t flush_count_ = 0, active_count_ = 0;
   Condition condition_;
   Condition shelf_condition_;
   Task<> inherited_records_task_;

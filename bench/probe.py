@@ -1,0 +1,81 @@
+#!/usr/bin/python3
+import sys, os, time, json, struct, contextlib, datetime, signal, mmap, subprocess
+from pathlib import Path
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+SW = f"/dev/shm/writes-switches-{os.getpid()}"
+open(SW, "wb").write(bytes(4096)); os.environ["PROBE_SWITCHES"] = SW
+switches = mmap.mmap(os.open(SW, os.O_RDWR), 4096)
+import atexit; atexit.register(os.unlink, SW)
+def set_switches(values):
+    switches[:] = b"".join(struct.pack("q", values.get(i, 0)) for i in range(512))
+import deployed_scenarios as native, target_scenarios as target
+from aged_pair import *
+from testbed import *
+from harness.redundancy import wait_for_redundancy
+from pause_scenarios import give_back
+NEW = Path(os.environ.get("NEW", "build/pairstore")).resolve()
+RATE = int(os.environ.get("RATE", 264000)); PEAK = int(os.environ.get("PEAK", 80000))
+def start(binary=NEW, settings={}, **deployment):
+    return start_aged_pair(binary, Deployment(**deployment), PairOptions(NEW, int(os.environ.get("CAP", 1536)) << 20, "512M", Path("/dev/shm"), Path("/dev/shm"), settings))
+@contextlib.contextmanager
+def trial(pair, duration=3):
+    with prepare_trial(pair.cluster) as cleanup:
+        yield AgedTestbed(pair.cluster, duration, str(pair.volume_size_bytes), cleanup, pair=pair, kill_count=2, target_rate=RATE, peak_rate=PEAK)
+def read_events(cluster, origin):
+    events = []
+    for node in ("pair0-a", "pair0-b"):
+        for line in cluster.read_log(node).splitlines():
+            with contextlib.suppress(Exception):
+                e = json.loads(line)
+                t = datetime.datetime.fromisoformat(e["time"]).timestamp() - origin
+                phases = " ".join(f"{k[:3]}{v:.0f}" for k, v in e.items() if k.endswith("_ms"))
+                if t > 0: events.append((t, e["component"].replace("pair0-", "") + " " + e["message"].replace("pair0-", "")[:95] + " " + phases))
+    return sorted(events)
+def run_kills(pair, phases=(0.03, 0.5), verbose=True, load_options=None, imaging=False):
+    with trial(pair) as tb:
+        if imaging:
+            size = str(tb.pair.volume_size_bytes // 4 // MEBIBYTE * MEBIBYTE)
+            volumes = [tb.create_trial_volume(f"{c}-imaging", size, c) for c in CONTROLLERS]
+            streams = tb.start_load(*volumes, **native.IMAGING_LOAD)
+        load = tb.start_load(**(load_options or target.make_target_load(pair, RATE)), duration="2h", interval="0.01s")
+        origin = time.time() - load.get_elapsed_seconds(); marks = []
+        for phase in phases:
+            pid = pair.cluster.get_process_id("pair0-a")
+            time.sleep(1 + (phase - load.get_elapsed_seconds()) % 1)
+            marks.append((load.get_elapsed_seconds(), "KILL")); os.kill(pid, signal.SIGKILL)
+            time.sleep(1.2)
+            marks.append((load.get_elapsed_seconds(), "START")); pair.cluster.run_dev("start", "pair0-a")
+            wait_for_redundancy(pair.cluster); time.sleep(0.5)
+            marks.append((load.get_elapsed_seconds(), "GIVEBACK")); give_back(pair.cluster)
+            wait_for_redundancy(pair.cluster); time.sleep(0.7)
+        report = load.stop(); tl = report["timeline"]
+        ends = [t for t, _ in marks[1:]] + [len(tl) / 100]
+        print("pauses:", " ".join(f"{n[0]}{max(i['longest_pause_ms'] for i in tl[int(t*100):int(e*100)]):.0f}" for (t, n), e in zip(marks, ends)), f"p50 {report['write']['p50_us']:.0f} p99 {report['write']['p99_us']:.0f}", f"streams {streams.stop()['write']['mib_per_second']:.0f}" if imaging else "")
+        if not verbose: return
+        rows = marks + [e for e in read_events(pair.cluster, origin) if any(w in e[1] for w in (" E ", "took the", "lost the", "stopped serv", "slow", "could not", "local log"))]
+        for index in range(0, len(tl), 5):
+            part = tl[index:index + 5]; worst = max(i["longest_pause_ms"] for i in part)
+            if worst > 40: rows.append((index / 100 + .05, f"| w{sum(i['write_count'] for i in part)} r{sum(i['read_count'] for i in part)} p{worst:.0f}"))
+        for t, text in sorted(rows): print(f"{t:.3f} {text.replace('took the pool at epoch', 'took')}")
+        for t, n in marks:
+            if n == "KILL": print("kill:", " ".join(f"{i['write_count']}/{i['read_count']}/{i['longest_pause_ms']:.0f}" for i in tl[int(t*100)-1:int(t*100)+14]))
+def run_latency(pair, variants, survivor=True, rounds=2, load=None):
+    with trial(pair, 2) as tb:
+        if survivor: kill_home_owner(tb); time.sleep(0.5)
+        for _ in range(rounds):
+            for values in variants:
+                set_switches({0: 10} | values); origin = time.time()
+                r = tb.measure_load(**(load or native.make_peak_load(tb)))
+                w, rd = r["write"], r["read"]
+                print(values, f"w {w['p50_us']:.0f}/{w['p99_us']:.0f} r {rd['p50_us']:.0f}/{rd['p99_us']:.0f} send {r['send_delay']['p99_us']:.0f} cores {r['server_cores']:.1f}", *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][2:3])
+    set_switches({})
+def run_rate(pair, variants, rounds=1):
+    for _ in range(rounds):
+      for name, options in (("w", dict(**target.VOLUME_LOAD, block_size=8192, read_fraction=0, threads=4)), ("s", target.STREAM_LOAD)):
+        for values in variants:
+            with trial(pair, 2) as tb:
+                set_switches({0: 10} | values); origin = time.time()
+                r = tb.measure_load(pair.volumes[0], **options)
+                print(name, values, f"{r['write']['per_second']:.0f}/s {r['write']['mib_per_second']:.0f}MiB", " ".join(f"{n}:{100*max(c):.0f}" for n, c in sorted(r["thread_cores"].items()) if max(c) > .3), *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][1:2])
+    set_switches({})
+exec(open(sys.argv[1]).read())
