@@ -3,11 +3,11 @@ import sys, os, time, json, struct, contextlib, datetime, signal, mmap, subproce
 from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 SW = f"/dev/shm/writes-switches-{os.getpid()}"
-open(SW, "wb").write(bytes(4096)); os.environ["PROBE_SWITCHES"] = SW
-switches = mmap.mmap(os.open(SW, os.O_RDWR), 4096)
+open(SW, "wb").write(bytes(1 << 20)); os.environ["PROBE_SWITCHES"] = SW
+switches = mmap.mmap(os.open(SW, os.O_RDWR), 1 << 20)
 import atexit; atexit.register(os.unlink, SW)
 def set_switches(values):
-    switches[:] = b"".join(struct.pack("q", values.get(i, 0)) for i in range(512))
+    switches[:4096] = b"".join(struct.pack("q", values.get(i, 0)) for i in range(512))
 import deployed_scenarios as native, target_scenarios as target
 from aged_pair import *
 from testbed import *
@@ -52,30 +52,50 @@ def run_kills(pair, phases=(0.03, 0.5), verbose=True, load_options=None, imaging
         ends = [t for t, _ in marks[1:]] + [len(tl) / 100]
         print("pauses:", " ".join(f"{n[0]}{max(i['longest_pause_ms'] for i in tl[int(t*100):int(e*100)]):.0f}" for (t, n), e in zip(marks, ends)), f"p50 {report['write']['p50_us']:.0f} p99 {report['write']['p99_us']:.0f}", f"streams {streams.stop()['write']['mib_per_second']:.0f}" if imaging else "")
         if not verbose: return
-        rows = marks + [e for e in read_events(pair.cluster, origin) if any(w in e[1] for w in (" E ", "took the", "lost the", "stopped serv", "slow", "could not", "local log"))]
+        rows = marks + [e for e in read_events(pair.cluster, origin) if any(w in e[1] for w in ("E resync.started", "speed", "took the", "lost the", "stopped serv", "slow", "could not", "local log"))]
         for index in range(0, len(tl), 5):
             part = tl[index:index + 5]; worst = max(i["longest_pause_ms"] for i in part)
-            if worst > 40: rows.append((index / 100 + .05, f"| w{sum(i['write_count'] for i in part)} r{sum(i['read_count'] for i in part)} p{worst:.0f}"))
+            if worst > 70: rows.append((index / 100 + .05, f"| w{sum(i['write_count'] for i in part)} r{sum(i['read_count'] for i in part)} p{worst:.0f}"))
         for t, text in sorted(rows): print(f"{t:.3f} {text.replace('took the pool at epoch', 'took')}")
         for t, n in marks:
             if n == "KILL": print("kill:", " ".join(f"{i['write_count']}/{i['read_count']}/{i['longest_pause_ms']:.0f}" for i in tl[int(t*100)-1:int(t*100)+14]))
-def run_latency(pair, variants, survivor=True, rounds=2, load=None):
+def snapshot(tb):
+    slots = {v[0]: v[1:7] for v in struct.iter_unpack("8q", switches[4160:4160 + 64 * 16000]) if v[0]}
+    threads = {}
+    for node in tb.running_nodes:
+        for task in Path(f"/proc/{tb.cluster.get_process_id(node)}/task").iterdir():
+            with contextlib.suppress(OSError):
+                if int(task.name) in slots:
+                    run, wait = map(int, (task / "schedstat").read_text().split()[:2])
+                    threads[int(task.name)] = (node.replace("pair0-", "").replace("shelf", "s") + "/" + (task / "comm").read_text().strip().replace("pair0-", ""), (run, wait) + slots[int(task.name)])
+    return time.monotonic(), threads
+def measure(tb, *volumes, detail=False, **options):
+    load = tb.start_load(*volumes, **options); time.sleep(0.3)
+    t0, before = snapshot(tb); cores = tb.measure_cores(load); t1, after = snapshot(tb)
+    rows = []
+    for tid, (name, values) in after.items():
+        if tid not in before: continue
+        d = [(a - b) / (t1 - t0) for a, b in zip(values, before[tid][1])]
+        if d[2] > 3e7 and not name.startswith(("s1", "s2") if detail == 1 else "-"): rows.append(f"{name} {d[0]/1e7:.0f} q{d[1]/1e7:.0f} b{d[2]/1e7:.0f}:{d[3]/1e7:.0f}:{d[4]/1e7:.0f}:{d[5]/1e7:.0f} s{d[6]/1e3:.1f}/{d[7]/1e3:.0f}")
+    if detail: print("|".join(sorted(rows)))
+    return cores | load.stop()
+def run_latency(pair, variants, survivor=True, rounds=2, load=None, detail=0):
     with trial(pair, 2) as tb:
         if survivor: kill_home_owner(tb); time.sleep(0.5)
         for _ in range(rounds):
             for values in variants:
                 set_switches({0: 10} | values); origin = time.time()
-                r = tb.measure_load(**(load or native.make_peak_load(tb)))
+                r = measure(tb, detail=detail, **(load or native.make_peak_load(tb)))
                 w, rd = r["write"], r["read"]
                 print(values, f"w {w['p50_us']:.0f}/{w['p99_us']:.0f} r {rd['p50_us']:.0f}/{rd['p99_us']:.0f} send {r['send_delay']['p99_us']:.0f} cores {r['server_cores']:.1f}", *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][2:3])
     set_switches({})
-def run_rate(pair, variants, rounds=1):
+def run_rate(pair, variants, rounds=1, detail=0):
     for _ in range(rounds):
       for name, options in (("w", dict(**target.VOLUME_LOAD, block_size=8192, read_fraction=0, threads=4)), ("s", target.STREAM_LOAD)):
         for values in variants:
             with trial(pair, 2) as tb:
                 set_switches({0: 10} | values); origin = time.time()
-                r = tb.measure_load(pair.volumes[0], **options)
+                r = measure(tb, pair.volumes[0], detail=detail, **options)
                 print(name, values, f"{r['write']['per_second']:.0f}/s {r['write']['mib_per_second']:.0f}MiB", " ".join(f"{n}:{100*max(c):.0f}" for n, c in sorted(r["thread_cores"].items()) if max(c) > .3), *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][1:2])
     set_switches({})
 exec(open(sys.argv[1]).read())

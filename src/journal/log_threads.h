@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/runtime.h"
-#include "journal/experiment.h"
+#include "base/experiment.h"
 
 namespace pairstore {
 

@@ -15,6 +15,9 @@ constexpr double kComparisonFactor = 5;
 constexpr double kMinComparedThreadCount = 4;
 constexpr double kMinRequestedBytesPerSecond = 16 * kMiB;
 constexpr double kMaxRequestedBytesPerSecond = 16.0 * kKiB * kMiB;
+// A readiness probe loads the shelves of a survivor, which has little to spare (journal/6000). A
+// link of 1 Gbit/s still fails it.
+constexpr double kMaxReadinessBytesPerSecond = 256 * kMiB;
 // The totals differ on equal machines that others contend for, if one process has more threads or
 // connections. The probes differ on equal machines if one is busier. So both must differ.
 constexpr double kSlowTotalRatio = 3;
@@ -97,8 +100,10 @@ proto::SpeedReport make_comparison_request(const proto::SpeedReport& own,
 proto::SpeedReport make_readiness_request(const proto::SpeedReport& own,
                                           const proto::SpeedReport& partner) {
   proto::SpeedReport request =
-      make_speed_request(own.cpu().used(), std::min(own.core_count(), partner.core_count()),
-                         own.send().used(), own.receive().used());
+      make_speed_request(std::min(own.cpu().used(), kMinComparedThreadCount),
+                         std::min(own.core_count(), partner.core_count()),
+                         std::min(own.send().used(), kMaxReadinessBytesPerSecond),
+                         std::min(own.receive().used(), kMaxReadinessBytesPerSecond));
   request.set_is_one_sided(true);
   return request;
 }

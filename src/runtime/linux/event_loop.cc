@@ -1,6 +1,9 @@
 #include "runtime/linux/event_loop.h"
 
 #include <sched.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -11,6 +14,20 @@
 
 namespace pairstore {
 namespace {
+// Slots of 8 values in the switch file, from index 512: tid, busy, >300us, >1ms, >3ms, blocks, iterations.
+int64_t* get_slot() {
+  static int64_t* values = []() -> int64_t* {
+    const char* path = getenv("PROBE_SWITCHES");
+    if (!path) return new int64_t[1 << 17]();
+    return (int64_t*)mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED, open(path, O_RDWR), 0);
+  }();
+  thread_local int64_t* slot = [] {
+    int64_t* s = values + 520 + 8 * (__atomic_fetch_add(values + 512, 1, __ATOMIC_RELAXED) % 16000);
+    s[0] = gettid();
+    return s;
+  }();
+  return slot;
+}
 
 constexpr Duration kMaxBackgroundDuration = std::chrono::milliseconds(10);
 // Enough for the first disk log writes after a takeover.
@@ -52,6 +69,7 @@ void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration
   flush_sources();
   const TimePoint now = get_time();
   busy_time_.store(get_busy_time() + (now - wake_time), std::memory_order_relaxed);
+  { int64_t* s = get_slot(); const int64_t d = (now - wake_time).count(); s[1] += d; if (d > 300000) s[2] += d; if (d > 1000000) s[3] += d; if (d > 3000000) s[4] += d; ++s[6]; }
   iteration_meter_->record_iteration(now - wake_time, now);
 }
 
@@ -71,6 +89,7 @@ void EventLoop::wait_for_events(Duration max_wait) {
   }
   bool has_event = now < poll_deadline;
   if (!has_event) {
+    ++get_slot()[5];
     has_event = collect_events(std::max(deadline - now, Duration::zero()));
     now = get_time();
   }

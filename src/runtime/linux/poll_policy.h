@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "base/experiment.h"
 
 namespace pairstore {
 
@@ -20,7 +21,7 @@ class PollPolicy {
   [[nodiscard]] TimePoint get_poll_deadline(TimePoint now) const {
     const bool is_host_waiting = credit_ >= kMinCredit && now < request_end_time_;
     const bool is_busy = busy_balance_ >= kMaxBusyBalance / 2;
-    return (is_host_waiting || is_busy) && now >= backoff_end_time_ ? now + kPollWindow : now;
+    return (is_host_waiting || (is_busy && !get_switch(6))) && (now >= backoff_end_time_ || get_switch(7)) ? now + kPollWindow : now;
   }
 
   // See Clock::request_polling().

@@ -1,6 +1,7 @@
 #include "shelf/server/data_thread.h"
 
 #include "base/test_hooks.h"
+#include "base/experiment.h"
 #include "shelf/server/device_window.h"
 #include "shelf/server/shelf_disk.h"
 #include "shelf/server/thread_load_policy.h"
@@ -64,7 +65,7 @@ class DataThread::Worker final : private ShelfConnections::Handler {
     const auto action = load_policy_.choose_action(now, dependencies.get_busy_time(runtime_));
     const auto& pass_connection =
         action == kPassToNext ? dependencies.pass_to_next : dependencies.pass_to_previous;
-    if (action == kKeep || !pass_connection ||
+    if (action == kKeep || (action == kPassToPrevious && get_switch(5) == 3) || !pass_connection ||
         (action == kPassToNext && connections_.get_connection_count() == 1)) {
       return;
     }

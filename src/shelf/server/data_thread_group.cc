@@ -1,6 +1,7 @@
 #include "shelf/server/data_thread_group.h"
 
 #include "base/test_hooks.h"
+#include "base/experiment.h"
 
 namespace pairstore {
 namespace {
@@ -57,9 +58,9 @@ std::function<void(PortableConnection)> DataThreadGroup::make_connection_sink(si
   };
 }
 
-void DataThreadGroup::balance_load(uint64_t connection_id) {
+void DataThreadGroup::balance_load(uint64_t connection_id, size_t size) {
   if (threads_.empty() || find_thread(connection_id) != nullptr) return;
-  if (!is_forced_) {
+  if (!is_forced_ && !(get_switch(5) == 1 && size > 0) && get_switch(5) < 2) {
     const TimePoint now = runtime_.get_time();
     if (!load_policy_.is_due(now) || load_policy_.choose_action(now, get_busy_time_(runtime_)) !=
                                          ThreadLoadPolicy::Action::kPassToNext) {
@@ -68,7 +69,7 @@ void DataThreadGroup::balance_load(uint64_t connection_id) {
   }
   record_probe("shelf.connection_left_loop");
   connections_.release_connection(connection_id, runtime_,
-                                  make_connection_sink(1, threads_.size()));
+                                  make_connection_sink(get_switch(5) == 3 && size > 0 ? threads_.size() : 1, threads_.size()));
 }
 
 std::vector<DataThreadFiles*> DataThreadGroup::list_files() {

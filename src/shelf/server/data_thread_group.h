@@ -26,7 +26,7 @@ class DataThreadGroup {
   [[nodiscard]] DataThread* find_thread(uint64_t connection_id);
 
   // Call for each data transfer that the handler receives. It may move the connection to a thread.
-  void balance_load(uint64_t connection_id);
+  void balance_load(uint64_t connection_id, size_t size);
   void report_progress(const Status& disk_status);
   void add_statistics(ShelfStatistics& statistics) const;
 

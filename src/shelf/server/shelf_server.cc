@@ -126,7 +126,7 @@ class PoolShelfServer final : public ShelfServer,
     if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
       runtime_.request_polling();
     }
-    if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id);
+    if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id, payload.size());
     dispatch_request(request, payload);
   }
 
