@@ -358,7 +358,9 @@ void Mailbox::record_log_disk_id(size_t shelf_index) {
 }
 
 void Mailbox::send_broadcast(Broadcast& broadcast) {
+  if (&broadcast == &checks_ && get_switch(10) == 2 && broadcast.is_pending.any()) return;
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (&broadcast == &checks_ && get_switch(10) && index == (reservation_.get_epoch() + 1) % 3) continue;
     if (broadcast.acknowledged[index] < broadcast.latest) send_broadcast_request(broadcast, index);
   }
 }

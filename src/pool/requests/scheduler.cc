@@ -278,7 +278,7 @@ std::optional<Attempt> Scheduler::check_journal(const QueuedRequest& request, bo
 
 AdmissionResult Scheduler::execute_request(const QueuedRequest& request, const RequestCost& cost) {
   const RequestContext& context = request.context;
-  if (!request.payload.is_intact()) {
+  if (!get_switch(11) && !request.payload.is_intact()) {
     dependencies_.replies.send_immediate_reply(
         context,
         make_error(ErrorCode::kUnavailable,
