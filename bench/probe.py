@@ -98,4 +98,35 @@ def run_rate(pair, variants, rounds=1, detail=0):
                 r = measure(tb, pair.volumes[0], detail=detail, **options)
                 print(name, values, f"{r['write']['per_second']:.0f}/s {r['write']['mib_per_second']:.0f}MiB", " ".join(f"{n}:{100*max(c):.0f}" for n, c in sorted(r["thread_cores"].items()) if max(c) > .3), *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][1:2])
     set_switches({})
+import collections, re
+def read_perf(path):
+    out = subprocess.run(f"perf script -i {path} -F comm,pid,time,ip,sym", shell=True, capture_output=True, text=True).stdout
+    return [(m[1], int(m[2]), float(m[3]), ("k:" if m[4].startswith("ffff") else "") + re.sub(r"pairstore::|\(anonymous namespace\)::|std::|absl::\w+::|container_internal::", "", m[5])[:28])
+            for line in out.splitlines() if (m := re.match(r"\s*(\S+)\s+(\d+)\s+([\d.]+):\s+(\w+) (.*)", line))]
+def top(name, rows, n):
+    c = collections.Counter(r[3] for r in rows); t = len(rows) or 1
+    print("#", name, t, f"k{100*sum(v for k, v in c.items() if k.startswith('k:'))//t}:", ",".join(f"{k} {100*v/t:.0f}" for k, v in c.most_common(n)))
+def start_perf(pids, seconds):
+    return subprocess.Popen(f"perf record -q -k monotonic -e cpu-clock -F 4000 -o /tmp/writes-w.perf -p {','.join(map(str, pids))} -- sleep {seconds}", shell=True)
+def profile(tb, selections, *volumes, **options):
+    load = tb.start_load(*volumes, **options); time.sleep(0.7)
+    pids = {n: tb.cluster.get_process_id(n) for n, _, _ in selections}
+    start_perf(set(pids.values()), 1.5).wait(); load.stop(); rows = read_perf("/tmp/writes-w.perf")
+    for node, comm, n in selections: top(node[6:] + "/" + comm, [r for r in rows if r[0] == comm and r[1] == pids[node]], n)
+def profile_kill(pair, phase, has_perf=True):
+    with trial(pair) as tb:
+        load = tb.start_load(**target.make_target_load(pair, RATE), interval="0.004s")
+        pid = pair.cluster.get_process_id("pair0-a"); origin = time.time() - load.get_elapsed_seconds()
+        time.sleep(1 + (phase - load.get_elapsed_seconds()) % 1)
+        perf = has_perf and start_perf([pair.cluster.get_process_id("pair0-b")], 1.5)
+        time.sleep((phase - load.get_elapsed_seconds() - 0.1) % 1 + 0.1)
+        t, m = load.get_elapsed_seconds(), time.monotonic(); os.kill(pid, signal.SIGKILL); time.sleep(0.7)
+        tl = load.stop()["timeline"]
+        print("kill:", " ".join(f"{i['write_count']}/{i['read_count']}/{i['longest_pause_ms']:.0f}" for i in tl[int(t*250)-1:int(t*250)+26]), [e[-40:] for _, e in read_events(pair.cluster, origin) if "took" in e])
+        if not perf: return
+        perf.wait(); rows = [r for r in read_perf("/tmp/writes-w.perf") if 0 < r[2] - m < 0.08]
+        for comm in ("frontend", "loop0", "loop1", "log", "worker", "encoder"):
+            part = [r for r in rows if r[0] == comm]
+            bins = collections.Counter(int((r[2] - m) * 250) for r in part)
+            top(comm + " " + " ".join(str(bins[i]) for i in range(20)), [r for r in part if r[2] - m < 0.05], 14 if comm in ("frontend", "loop0", "worker") else 4)
 exec(open(sys.argv[1]).read())

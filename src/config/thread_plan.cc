@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include "base/experiment.h"
 
 namespace pairstore {
 namespace {
@@ -38,7 +39,7 @@ ThreadPlan plan_threads(const PoolLocator& pool, size_t core_count) {
   const ThreadCounts& counts = *std::prev(std::ranges::upper_bound(
       kThreadCounts, cores_per_pool, {}, &ThreadCounts::min_cores_per_pool));
   return {.reader_count = get_front_end_thread_count(core_count, is_forced),
-          .encoder_count = counts.encoders,
+          .encoder_count = counts.encoders + get_switch(12),
           .log_count = std::min(cores_per_pool / kCoresPerLogThread, kMaxLogThreadCount)};
 }
 

@@ -3,6 +3,7 @@
 #include "pool/checkpoint_backlog.h"
 #include "protocol/volume_rules.h"
 
+#include "base/experiment.h"
 namespace pairstore {
 namespace {
 
