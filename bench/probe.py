@@ -115,7 +115,7 @@ def profile(tb, selections, *volumes, **options):
     for node, comm, n in selections: top(node[6:] + "/" + comm, [r for r in rows if r[0] == comm and r[1] == pids[node]], n)
 def profile_kill(pair, phase, has_perf=True):
     with trial(pair) as tb:
-        load = tb.start_load(**target.make_target_load(pair, RATE), interval="0.004s")
+        load = tb.start_load(**target.make_target_load(pair, RATE), duration="1m", interval="0.004s")
         pid = pair.cluster.get_process_id("pair0-a"); origin = time.time() - load.get_elapsed_seconds()
         time.sleep(1 + (phase - load.get_elapsed_seconds()) % 1)
         perf = has_perf and start_perf([pair.cluster.get_process_id("pair0-b")], 1.5)
