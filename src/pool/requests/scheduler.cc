@@ -132,7 +132,7 @@ std::vector<VolumeId> Scheduler::list_yielding_volumes() const {
 
 RequestClass Scheduler::classify_request(const RequestContext& context) const {
   const RequestCost cost = get_request_cost(context.request);
-  if (!loads_.has_lighter_neighbour(context.request.volume_id, cost)) {
+  if (get_switch(14) || !loads_.has_lighter_neighbour(context.request.volume_id, cost)) {
     return RequestClass::kUnrestricted;
   }
   return cost.is_large ? RequestClass::kLargeRestricted : RequestClass::kSmallRestricted;
@@ -187,7 +187,7 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   const TimePoint now = clock_.get_wake_time();
 
   // 1. Its turn, if it competes with the waiting requests for a window or for the journal's space.
-  const bool is_heavy = loads_.has_lighter_neighbour(context.request.volume_id, cost);
+  const bool is_heavy = !get_switch(14) && loads_.has_lighter_neighbour(context.request.volume_id, cost);
   const bool is_overtaking = is_arrival && !resource.queue.is_empty();
   // The requests that wait for the journal's space may need a deletion in order to get it.
   const bool is_urgent = resource.is_stopped && !is_paused_ && cost.uses_journal &&
