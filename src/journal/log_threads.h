@@ -39,9 +39,13 @@ class LogThreads {
 
   // Call with the records that await their commit.
   void record_backlog(uint64_t size_bytes, uint64_t record_count) {
-    if (size_bytes >= min_backlog_bytes_ || record_count >= kMinBacklogRecordCount) {
-      active_end_time_ = runtime_.get_wake_time() + kActiveDuration;
-    }
+    if (size_bytes >= min_backlog_bytes_ || record_count >= kMinBacklogRecordCount) activate();
+  }
+  // Call for each group of the disk log. While most groups overlap, sending one on the loop delays
+  // other requests by more than a hand-off takes.
+  void record_group(bool is_overlapping) {
+    overlap_score_ = std::clamp(overlap_score_ + (is_overlapping ? 1 : -1), 0, kMaxOverlapScore);
+    if (overlap_score_ > kMaxOverlapScore / 2) activate();
   }
   // True if the threads exist and are to do the work.
   [[nodiscard]] bool is_active() const {
@@ -52,11 +56,32 @@ class LogThreads {
     return !threads_.empty() && (is_forced_ || size_bytes >= min_backlog_bytes_ / 2);
   }
 
+  // Call on a partner, for the bytes of each acknowledgement. Only a saturated loop keeps finding
+  // large batches, and only then is a thread worth its copy and its two hand-offs.
+  void record_received_batch(uint64_t size_bytes) {
+    const bool is_large = is_forced_ || size_bytes >= min_backlog_bytes_ / 4;
+    large_batch_score_ = is_large ? large_batch_score_ + 1 : large_batch_score_ / 2;
+    if (large_batch_score_ < kMinLargeBatchScore) return;
+    large_batch_score_ = 0;
+    receiving_end_time_ = runtime_.get_wake_time() + kReceivingDuration;
+  }
+  // Returns null if the loop is to receive the mirror.
+  [[nodiscard]] WorkerLoop* find_receiving_thread() const {
+    const bool has_own_thread = threads_.size() > 1;
+    return has_own_thread && runtime_.get_wake_time() < receiving_end_time_ ? find_mirror_thread()
+                                                                            : nullptr;
+  }
+
  private:
+  void activate() { active_end_time_ = runtime_.get_wake_time() + kActiveDuration; }
+
   // These are measured in journal/5002.
   static constexpr uint64_t kMinBacklogBytes = 256 * kKiB;
   static constexpr uint64_t kMinBacklogsPerRing = 64;  // A small ring allows less of a backlog.
   static constexpr uint64_t kMinBacklogRecordCount = 64;
+  static constexpr int kMaxOverlapScore = 16;     // See journal/6000.
+  static constexpr int kMinLargeBatchScore = 32;  // See journal/6003.
+  static constexpr Duration kReceivingDuration = std::chrono::milliseconds(200);
   // Bounds the rate at which the mirror connection moves.
   static constexpr Duration kActiveDuration = std::chrono::milliseconds(20);
 
@@ -64,6 +89,9 @@ class LogThreads {
   uint64_t min_backlog_bytes_;
   bool is_forced_;
   std::vector<std::unique_ptr<WorkerLoop>> threads_;
+  int overlap_score_ = 0;
+  int large_batch_score_ = 0;
+  TimePoint receiving_end_time_ = TimePoint::min();
   TimePoint active_end_time_ = TimePoint::min();
 };
 

@@ -70,6 +70,7 @@ void DiskLogWriter::write_group() {
   const uint64_t size = ring_.get_head().offset - std::max(start_offset_, end_offset_);
   const bool is_small = size < kMinPipelinedGroupSize;
   if (!is_running_ || size == 0 || !can_start_group(is_small)) return;
+  threads_.record_group(/*is_overlapping=*/!groups_.empty());
   const Epoch epoch = reservation_.get_epoch();
   if (supports_feature(feature_level_, Feature::kLogParity) &&
       ring_.get_head().offset > inherited_offset_) {

@@ -125,7 +125,7 @@ class DiskLogWriter {
   Clock& clock_;
   JournalRing& ring_;
   ShelfReservation& reservation_;
-  const LogThreads& threads_;
+  LogThreads& threads_;
   LogRequestSender sender_;
   Logger logger_;
   bool may_forward_;

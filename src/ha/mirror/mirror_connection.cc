@@ -5,6 +5,10 @@
 namespace pairstore {
 namespace {
 
+// A thread stops receiving while the loop has this much to deliver.
+constexpr uint64_t kMaxUndeliveredBytes = 2 * kMiB;
+constexpr uint64_t kMinConfirmedBytes = kMaxUndeliveredBytes / 4;
+
 void send_append_frame(Connection& connection, const MirrorAppend& append, ByteSpan bytes) {
   connection.send_frame(FrameType::kMirrorAppend, {view_struct_bytes(append), bytes});
 }
@@ -17,6 +21,7 @@ MirrorConnection::MirrorConnection(Runtime& runtime, JournalRing& ring,
     : runtime_(runtime),
       ring_(ring),
       callbacks_(std::make_shared<ConnectionCallbacks>(std::move(callbacks))) {
+  if (!callbacks_->on_drain) callbacks_->on_drain = [] {};
   set_local_connection(std::move(connection));
 }
 
@@ -43,6 +48,16 @@ void MirrorConnection::send_append(const MirrorAppend& append, ByteSpan bytes) {
   ring_.post_reader(*thread_, append.offset, [&remote = *remote_, append, bytes] {
     remote.sent_bytes += sizeof(append) + bytes.size();
     if (remote.connection) send_append_frame(*remote.connection, append, bytes);
+  });
+}
+
+void MirrorConnection::send_frame(FrameType type, Bytes body) {
+  if (thread_ == nullptr) {
+    if (local_) local_->send_frame(type, {body});
+    return;
+  }
+  thread_->post_to_worker([&remote = *remote_, type, body = std::move(body)] {
+    if (remote.connection) remote.connection->send_frame(type, {body});
   });
 }
 
@@ -76,6 +91,7 @@ void MirrorConnection::move_from_loop(WorkerLoop& thread) {
   record_probe("log_thread.mirror_moved_to_thread");
   local_.reset();
   thread_ = &thread;
+  unconfirmed_bytes_ = 0;
   drained_bytes_ = posted_bytes_;
   posted_bytes_ += queued_bytes;
   remote_ = std::make_unique<Remote>(Remote{.sent_bytes = posted_bytes_});
@@ -93,7 +109,7 @@ void MirrorConnection::move_from_loop(WorkerLoop& thread) {
   });
 }
 
-// The load is light, so the thread has little to finish.
+// The thread has little to finish: a sender's load is light, and a receiver queues nothing.
 void MirrorConnection::move_to_loop() {
   std::optional<PortableConnection> portable;
   thread_->run_on_worker([&] {
@@ -125,6 +141,15 @@ void MirrorConnection::move_to_loop() {
   });
 }
 
+void MirrorConnection::confirm_delivery(size_t size_bytes) {
+  unconfirmed_bytes_ += size_bytes;
+  if (thread_ == nullptr || unconfirmed_bytes_ < kMinConfirmedBytes) return;
+  thread_->post_to_worker([&remote = *remote_, size = std::exchange(unconfirmed_bytes_, 0)] {
+    remote.undelivered_bytes -= size;
+    remote.connection->set_reading_paused(remote.undelivered_bytes >= kMaxUndeliveredBytes);
+  });
+}
+
 ConnectionCallbacks MirrorConnection::make_remote_callbacks(WorkerLoop& thread, Remote& remote) {
   const auto post_to_loop = [this, &thread, lifetime = lifetime_.make_observer()](auto function) {
     thread.post_to_parent([this, lifetime, function = std::move(function)] {
@@ -133,8 +158,14 @@ ConnectionCallbacks MirrorConnection::make_remote_callbacks(WorkerLoop& thread, 
   };
   return {
       .on_frame =
-          [post_to_loop](FrameType type, ByteSpan body) {
-            post_to_loop([type, copy = copy_bytes(body)](ConnectionCallbacks& callbacks) {
+          [this, post_to_loop, &remote](FrameType type, ByteSpan body) {
+            remote.undelivered_bytes += sizeof(FrameHeader) + body.size();
+            if (remote.undelivered_bytes >= kMaxUndeliveredBytes) {
+              record_probe("log_thread.mirror_paused");
+              remote.connection->set_reading_paused(true);
+            }
+            post_to_loop([this, type, copy = copy_bytes(body)](ConnectionCallbacks& callbacks) {
+              confirm_delivery(sizeof(FrameHeader) + copy.size());
               callbacks.on_frame(type, copy);
             });
           },
@@ -144,6 +175,7 @@ ConnectionCallbacks MirrorConnection::make_remote_callbacks(WorkerLoop& thread, 
           },
       .on_drain =
           [this, post_to_loop, &remote] {
+            if (remote.sent_bytes == 0) return;  // A receiver needs no hand-off for each ack.
             post_to_loop([this, sent_bytes = remote.sent_bytes](ConnectionCallbacks& callbacks) {
               drained_bytes_ = sent_bytes;
               callbacks.on_drain();

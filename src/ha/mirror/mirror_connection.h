@@ -7,11 +7,12 @@
 
 namespace pairstore {
 
-// The owner's end of a mirror connection, which moves between the loop and a log thread. That
-// thread encrypts the ring's bytes in place. All methods and callbacks run on the loop.
+// Either end of a mirror connection, which moves between the loop and a log thread. That thread
+// encrypts the ring's bytes in place, and passes copies of the frames that it receives to the loop.
+// All methods and callbacks run on the loop.
 class MirrorConnection {
  public:
-  // callbacks.admit_frame is not used.
+  // callbacks.admit_frame is not used, and callbacks.on_drain is optional.
   MirrorConnection(Runtime& runtime, JournalRing& ring, std::unique_ptr<Connection> connection,
                    ConnectionCallbacks callbacks);
   MirrorConnection(const MirrorConnection&) = delete;
@@ -26,6 +27,8 @@ class MirrorConnection {
 
   // bytes is the ring's memory at append.offset, or empty.
   void send_append(const MirrorAppend& append, ByteSpan bytes);
+  // For small frames, which get_queued_bytes() does not count on a thread.
+  void send_frame(FrameType type, Bytes body);
   void close_with_error(Error error);
   // On a thread, this includes all that was sent since the queue was last reported empty.
   [[nodiscard]] uint64_t get_queued_bytes() const;
@@ -35,11 +38,14 @@ class MirrorConnection {
   struct Remote {
     std::unique_ptr<Connection> connection;  // Null if it could not be resumed.
     uint64_t sent_bytes = 0;
+    uint64_t undelivered_bytes = 0;  // Of received frames, until the loop has confirmed them.
   };
 
   void set_local_connection(std::unique_ptr<Connection> connection);
   void move_from_loop(WorkerLoop& thread);
   void move_to_loop();
+  // Lets the thread receive further frames.
+  void confirm_delivery(size_t size_bytes);
   // The result runs on thread.
   ConnectionCallbacks make_remote_callbacks(WorkerLoop& thread, Remote& remote);
 
@@ -52,6 +58,7 @@ class MirrorConnection {
   bool is_returning_ = false;  // Frames that the thread has received may await their delivery.
   uint64_t posted_bytes_ = 0;  // Comparable to Remote::sent_bytes.
   uint64_t drained_bytes_ = 0;
+  uint64_t unconfirmed_bytes_ = 0;  // Delivered, but still in Remote::undelivered_bytes.
   LifetimeGuard lifetime_;
 };
 

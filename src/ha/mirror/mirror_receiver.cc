@@ -9,6 +9,8 @@ namespace pairstore {
 namespace {
 
 constexpr uint64_t kMaxReservedMetadataSize = 128 * kMiB;
+// Large batches mean deep queues, which hide a wake-up.
+constexpr uint64_t kMaxPolledBatchSize = 128 * kKiB;
 
 // A resync starts at the checkpoint, but a fallback can still rely on the retained records after
 // it, so damage to those must stay detectable.
@@ -25,19 +27,16 @@ MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connecti
     : node_(node),
       replica_(node.replica),
       replayer_(node.replica.state),
-      connection_(std::move(connection)),
+      connection_(node.runtime, node.replica.get_ring(), std::move(connection),
+                  {.on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+                   .on_close =
+                       [this](const Error& /*error*/) {
+                         is_closed_ = true;
+                         stop_receiving();
+                         on_change_();
+                       }}),
       on_change_(std::move(on_change)),
-      acknowledgement_timer_(node.runtime.create_timer([this] { send_acknowledgement(); })) {
-  connection_->set_callbacks({
-      .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
-      .on_close =
-          [this](const Error& /*error*/) {
-            is_closed_ = true;
-            stop_receiving();
-            on_change_();
-          },
-  });
-}
+      acknowledgement_timer_(node.runtime.create_timer([this] { send_acknowledgement(); })) {}
 
 Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
   if (get_feature_level(start_) > kSupportedFeatureLevel) {
@@ -104,7 +103,7 @@ Task<Status> MirrorReceiver::load_checkpoint() {
 
 void MirrorReceiver::report_metadata_progress() {
   if (is_closed_ || !supports_feature(start_, Feature::kMetadataProgress)) return;
-  connection_->send_frame(FrameType::kMirrorMetadata, {});
+  connection_.send_frame(FrameType::kMirrorMetadata, {});
 }
 
 void MirrorReceiver::start_receiving() {
@@ -117,7 +116,7 @@ void MirrorReceiver::start_receiving() {
             names_local_log(record_, node_.local_log.get_id()),
         [this] { request_acknowledgement(); });
   }
-  connection_->set_reading_paused(false);
+  connection_.find_local_connection()->set_reading_paused(false);
   send_acknowledgement();
 }
 
@@ -130,10 +129,11 @@ void MirrorReceiver::refuse(const Error& error) {
   if (std::exchange(is_closed_, true)) return;
   record_probe("mirror.refused");
   stop_receiving();
-  connection_->close_with_error(error);
+  connection_.close_with_error(error);
 }
 
 void MirrorReceiver::handle_frame(FrameType type, ByteSpan body) {
+  if (is_closed_) return;  // A thread has received it before the refusal.
   const Status status = has_start_ ? handle_append(type, body) : handle_start(type, body);
   if (!status) refuse(status.error());
 }
@@ -160,7 +160,7 @@ Status MirrorReceiver::handle_start(FrameType type, ByteSpan body) {
     return {};
   }
   has_start_ = true;
-  connection_->set_reading_paused(true);
+  connection_.find_local_connection()->set_reading_paused(true);
   on_change_();
   return {};
 }
@@ -249,19 +249,21 @@ void MirrorReceiver::measure_checkpoint(bool has_ended) {
 
 void MirrorReceiver::send_acknowledgement() {
   if (is_closed_) return;
-  // Large batches mean deep queues, which hide a wake-up.
-  constexpr uint64_t kMaxPolledBatchSize = 128 * kKiB;
-  if (received_offset_ - std::exchange(acknowledged_offset_, received_offset_) <
-      kMaxPolledBatchSize) {
-    node_.runtime.request_polling();
-  }
+  const uint64_t batch_size =
+      received_offset_ - std::exchange(acknowledged_offset_, received_offset_);
+  if (batch_size < kMaxPolledBatchSize) node_.runtime.request_polling();
   record_acknowledged_position(replica_.journal, replica_.get_ring().get_head());
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
   if (is_logging_) node_.local_log.write_records(replica_.committed);
+  Bytes body = copy_bytes(view_struct_bytes(ack));
   const LocalLogAck log_ack = is_logging_ ? describe_local_log(node_.local_log) : LocalLogAck();
-  connection_->send_frame(FrameType::kMirrorAck,
-                          {view_struct_bytes(ack),
-                           start_.requests_local_log() ? view_struct_bytes(log_ack) : ByteSpan()});
+  if (start_.requests_local_log()) append_bytes(body, view_struct_bytes(log_ack));
+  connection_.send_frame(FrameType::kMirrorAck, std::move(body));
+  // A local log's progress is no batch.
+  if (batch_size > 0) node_.log_threads.record_received_batch(batch_size);
+  if (received_offset_ > start_.start().offset()) {
+    connection_.move_to_thread(node_.log_threads.find_receiving_thread());
+  }
 }
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ha/mirror/journal_repairer.h"
+#include "ha/mirror/mirror_connection.h"
 #include "ha/mirror/mirror_protocol.h"
 #include "pool/state/record_replayer.h"
 #include "protocol/connection.h"
@@ -49,7 +50,7 @@ class MirrorReceiver {
   Replica& replica_;
   RecordReplayer replayer_;
   std::optional<JournalRepairer> repairer_;  // While the connection is accepted and open.
-  std::unique_ptr<Connection> connection_;
+  MirrorConnection connection_;
   Callback<> on_change_;
   std::unique_ptr<Timer> acknowledgement_timer_;
   proto::MirrorStart start_;

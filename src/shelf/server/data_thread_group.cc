@@ -57,9 +57,14 @@ std::function<void(PortableConnection)> DataThreadGroup::make_connection_sink(si
   };
 }
 
-void DataThreadGroup::balance_load(uint64_t connection_id) {
+void DataThreadGroup::record_log_write() {
+  constexpr Duration kLogUseDuration = std::chrono::seconds(1);
+  log_end_time_ = runtime_.get_wake_time() + kLogUseDuration;
+}
+
+void DataThreadGroup::balance_load(uint64_t connection_id, bool is_write) {
   if (threads_.empty() || find_thread(connection_id) != nullptr) return;
-  if (!is_forced_) {
+  if (!is_forced_ && !(is_write && runtime_.get_wake_time() < log_end_time_)) {
     const TimePoint now = runtime_.get_time();
     if (!load_policy_.is_due(now) || load_policy_.choose_action(now, get_busy_time_(runtime_)) !=
                                          ThreadLoadPolicy::Action::kPassToNext) {

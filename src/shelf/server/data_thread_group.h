@@ -26,7 +26,9 @@ class DataThreadGroup {
   [[nodiscard]] DataThread* find_thread(uint64_t connection_id);
 
   // Call for each data transfer that the handler receives. It may move the connection to a thread.
-  void balance_load(uint64_t connection_id);
+  void balance_load(uint64_t connection_id, bool is_write);
+  // Data writes then leave the pool's thread, because a commit would wait behind each of them.
+  void record_log_write();
   void report_progress(const Status& disk_status);
   void add_statistics(ShelfStatistics& statistics) const;
 
@@ -40,7 +42,8 @@ class DataThreadGroup {
   ShelfConnections& connections_;
   ShelfConnections::Handler& handler_;
   std::function<Duration(Runtime&)> get_busy_time_;
-  bool is_forced_ = false;  // The pool's thread keeps no data connection.
+  bool is_forced_ = false;                     // The pool's thread keeps no data connection.
+  TimePoint log_end_time_ = TimePoint::min();  // Until then, the log counts as in use.
   ThreadLoadPolicy load_policy_;
   DataThread::Limits limits_;
   std::deque<DataThread> threads_;

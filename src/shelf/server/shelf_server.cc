@@ -128,7 +128,9 @@ class PoolShelfServer final : public ShelfServer,
     if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
       runtime_.request_polling();
     }
-    if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id);
+    if (is_data_transfer(request)) {
+      data_threads_.balance_load(request.connection_id, request.opcode != ShelfOpcode::kRead);
+    }
     dispatch_request(request, payload);
   }
 
@@ -295,7 +297,10 @@ class PoolShelfServer final : public ShelfServer,
     if (auto status = disks_.check_session(request); !status) return forward_error(status);
     Result<ShelfDisk*> disk = disks_.find_disk(request.disk_index);
     if (disk && request.opcode != ShelfOpcode::kRead) {
-      if (request.disk_index == kLogDiskIndex) disks_.record_log_write();
+      if (request.disk_index == kLogDiskIndex) {
+        disks_.record_log_write();
+        data_threads_.record_log_write();
+      }
       report_shelf_write(request.epoch);
     }
     return disk;

@@ -204,6 +204,57 @@ TEST_P(LogThreadTest, CheckpointsFreeNothingThatAStalledMirrorThreadStillSends) 
   EXPECT_TRUE(is_data_correct());
 }
 
+class ReceivingThreadTest : public testing::Test, public ThreadedLogPair {
+ public:
+  ReceivingThreadTest() : ThreadedLogPair(LogLocation::kControllers) {
+    // The owner's connection moves at the first write.
+    while (count_probe("log_thread.mirror_moved_to_thread") < kControllerCount &&
+           data.size() < kMiB - kThreadedWriteSize) {
+      EXPECT_TRUE(write_data(data.empty() ? kThreadedWriteSize : 3 * kBlockSize));
+    }
+    EXPECT_EQ(count_probe("log_thread.mirror_moved_to_thread"), kControllerCount);
+  }
+};
+
+TEST_F(ReceivingThreadTest, ACommitWaitsForThePartnersThreadUntilTheLoadHasEnded) {
+  stall_log_thread(cluster, 1, LogThreadRole::kMirror, 30ms);
+  Task<Status> write = start_write(kSectorSize);
+  world.run_for(25ms);
+  EXPECT_TRUE(write.is_running());
+  EXPECT_TRUE(world.run_task(std::move(write)));
+
+  world.run_for(1s);
+  stall_log_thread(cluster, 1, LogThreadRole::kMirror, std::chrono::hours(1));
+  EXPECT_TRUE(write_data(kSectorSize));
+  EXPECT_EQ(count_probe("mirror.lost"), 0);
+  EXPECT_TRUE(read_ring(0) == read_ring(1));
+}
+
+TEST_F(ReceivingThreadTest, FramesThatTheThreadReceivesAfterATakeoverAreDropped) {
+  stall_log_thread(cluster, 1, LogThreadRole::kMirror, 100ms);
+  Task<Status> write = start_write(kSectorSize);
+  world.run_for(5ms);
+  cluster.get_controller(0).kill();
+  EXPECT_TRUE(world.run_task(std::move(write)));
+  world.run_for(1s);
+  EXPECT_TRUE(is_data_correct());
+}
+
+TEST(OverlappingGroupTest, SmallGroupsMoveToTheLogThreadWhileMostOfThemOverlap) {
+  ThreadedLogPair pair(LogLocation::kShelves, 32 * kMiB);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    pair.cluster.get_shelf(index).get_storage().get_conditions().latency = {1ms, 1ms};
+  }
+  std::vector<Task<Status>> writes;
+  for (size_t index = 0; index < 40; ++index) {
+    writes.push_back(pair.start_write(kSectorSize));
+    pair.world.run_for(std::chrono::microseconds(600));
+  }
+  for (Task<Status>& write : writes) EXPECT_TRUE(pair.world.run_task(std::move(write)));
+  EXPECT_GT(ThreadedLogPair::count_probe("log_thread.sent_to_shelves"), 0);
+  EXPECT_TRUE(pair.is_data_correct());
+}
+
 class PipelinedGroupTest : public testing::Test, public ThreadedLogPair {
  public:
   PipelinedGroupTest() : ThreadedLogPair(LogLocation::kShelves) {}

@@ -121,6 +121,25 @@ TEST_F(AutomaticShelfThreadTest, ConnectionsMoveInBothDirectionsWithoutAFailure)
   EXPECT_GT(get_test_hooks().probe_counts["shelf.connection_passed_to_previous"], 0);
 }
 
+TEST_F(AutomaticShelfThreadTest, DataWritesLeaveALoopThatWritesTheLog) {
+  for (size_t count = 0; count < 3; ++count) {
+    const Outcome log_write = std::make_shared<std::optional<Status>>();
+    const Bytes block(kBlockSize);
+    reservation_->send_request(
+        0,
+        {.length = kBlockSize, .disk_index = kLogDiskIndex, .opcode = ShelfOpcode::kWriteDurable},
+        std::array{ByteSpan(block)}, [log_write](const Result<ByteSpan>& reply) {
+          *log_write = reply ? Status() : forward_error(reply);
+        });
+    ASSERT_TRUE(finish_operation(log_write));
+    get_test_hooks().probe_counts.clear();
+    ASSERT_TRUE(finish_operation(start_write()));
+    // The loop executes the write with which it passes the connection on.
+    EXPECT_GT(
+        count_thread_transfers() + get_test_hooks().probe_counts["shelf.connection_left_loop"], 0);
+  }
+}
+
 TEST_F(ShelfThreadTest, InvalidRangeIsRefused) {
   EXPECT_EQ(finish_operation(start_write(kTiB)).error().code, ErrorCode::kOutOfRange);
   EXPECT_EQ(finish_operation(start_write(1)).error().code, ErrorCode::kInvalidArgument);
