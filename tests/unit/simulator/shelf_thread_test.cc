@@ -129,7 +129,8 @@ TEST_F(AutomaticShelfThreadTest, DataWritesLeaveALoopThatWritesTheLog) {
         0,
         {.length = kBlockSize, .disk_index = kLogDiskIndex, .opcode = ShelfOpcode::kWriteDurable},
         std::array{ByteSpan(block)}, [log_write](const Result<ByteSpan>& reply) {
-          *log_write = reply ? Status() : forward_error(reply);
+          EXPECT_TRUE(reply);
+          log_write->emplace();
         });
     ASSERT_TRUE(finish_operation(log_write));
     get_test_hooks().probe_counts.clear();
