@@ -79,15 +79,16 @@ def measure(tb, *volumes, detail=False, **options):
         if d[2] > 3e7 and not name.startswith(("s1", "s2") if detail == 1 else "-"): rows.append(f"{name} {d[0]/1e7:.0f} q{d[1]/1e7:.0f} b{d[2]/1e7:.0f}:{d[3]/1e7:.0f}:{d[4]/1e7:.0f}:{d[5]/1e7:.0f} s{d[6]/1e3:.1f}/{d[7]/1e3:.0f}")
     if detail: print("|".join(sorted(rows)))
     return cores | load.stop()
-def run_latency(pair, variants, survivor=True, rounds=2, load=None, detail=0):
-    with trial(pair, 2) as tb:
+def run_latency(pair, variants, survivor=True, rounds=2, load=None, detail=0, seconds=2):
+    with trial(pair, seconds) as tb:
         if survivor: kill_home_owner(tb); time.sleep(0.5)
         for _ in range(rounds):
             for values in variants:
                 set_switches({0: 10} | values); origin = time.time()
                 r = measure(tb, detail=detail, **(load or native.make_peak_load(tb)))
                 w, rd = r["write"], r["read"]
-                print(values, f"w {w['p50_us']:.0f}/{w['p99_us']:.0f} r {rd['p50_us']:.0f}/{rd['p99_us']:.0f} send {r['send_delay']['p99_us']:.0f} cores {r['server_cores']:.1f}", *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][2:3])
+                print(values, f"w {w['p50_us']:.0f}/{w['p99_us']:.0f} r {rd['p50_us']:.0f}/{rd['p99_us']:.0f} send {r['send_delay']['p99_us']:.0f} cores {r['server_cores']:.1f}", *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][2:3] * 0)
+                if values.get(0) == 1: print(*[e[18:] for _, e in read_events(pair.cluster, origin) if "a-pool0 P commit n" in e][:14], sep="|")
     set_switches({})
 def run_rate(pair, variants, rounds=1, detail=0):
     for _ in range(rounds):
@@ -96,7 +97,7 @@ def run_rate(pair, variants, rounds=1, detail=0):
             with trial(pair, 2) as tb:
                 set_switches({0: 10} | values); origin = time.time()
                 r = measure(tb, pair.volumes[0], detail=detail, **options)
-                print(name, values, f"{r['write']['per_second']:.0f}/s {r['write']['mib_per_second']:.0f}MiB", " ".join(f"{n}:{100*max(c):.0f}" for n, c in sorted(r["thread_cores"].items()) if max(c) > .3), *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][1:2])
+                print(name, values, f"{r['write']['per_second']:.0f}/s {r['write']['mib_per_second']:.0f}MiB", " ".join(f"{n}:{100*max(c):.0f}" for n, c in sorted(r["thread_cores"].items()) if max(c) > .3), *[e for _, e in read_events(pair.cluster, origin) if "a a-pool0 P commit n" in e][1:2])
     set_switches({})
 import collections, re
 def read_perf(path):

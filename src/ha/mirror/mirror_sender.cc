@@ -60,7 +60,7 @@ void MirrorSender::handle_tick(Duration heartbeat_interval, Duration timeout) {
   window_size_ =
       std::clamp(std::max(static_cast<uint64_t>(static_cast<double>(tick_bytes) * delay_share),
                           window_size_ - (window_size_ / kWindowDecayDivisor)),
-                 kMinWindowSize, kMaxWindowSize);
+                 kMinWindowSize, get_switch(18) ? get_switch(18) * kKiB : kMaxWindowSize);
   inactivity_.add_tick(heartbeat_interval);
   if (inactivity_.has_exceeded(timeout)) {
     record_probe("mirror.timeout");

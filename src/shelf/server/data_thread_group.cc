@@ -58,9 +58,14 @@ std::function<void(PortableConnection)> DataThreadGroup::make_connection_sink(si
   };
 }
 
-void DataThreadGroup::balance_load(uint64_t connection_id, size_t size) {
+void DataThreadGroup::record_log_write() {
+  constexpr Duration kLogUseDuration = std::chrono::seconds(1);
+  log_end_time_ = runtime_.get_wake_time() + kLogUseDuration;
+}
+
+void DataThreadGroup::balance_load(uint64_t connection_id, bool is_write) {
   if (threads_.empty() || find_thread(connection_id) != nullptr) return;
-  if (!is_forced_ && !(get_switch(5) == 1 && size > 0) && get_switch(5) < 2) {
+  if (!is_forced_ && !(is_write && !get_switch(5) && runtime_.get_wake_time() < log_end_time_)) {
     const TimePoint now = runtime_.get_time();
     if (!load_policy_.is_due(now) || load_policy_.choose_action(now, get_busy_time_(runtime_)) !=
                                          ThreadLoadPolicy::Action::kPassToNext) {
@@ -69,7 +74,7 @@ void DataThreadGroup::balance_load(uint64_t connection_id, size_t size) {
   }
   record_probe("shelf.connection_left_loop");
   connections_.release_connection(connection_id, runtime_,
-                                  make_connection_sink(get_switch(5) == 3 && size > 0 ? threads_.size() : 1, threads_.size()));
+                                  make_connection_sink(1, threads_.size()));
 }
 
 std::vector<DataThreadFiles*> DataThreadGroup::list_files() {

@@ -78,6 +78,8 @@ class PoolShelfServer final : public ShelfServer,
     return {};
   }
 
+  void set_process(ProcessControl& process) override { disks_.set_process(process); }
+
   void set_data_write_limit(uint64_t bytes_per_second) override {
     throttle_.set_limit(bytes_per_second);
     data_threads_.get_limits().allows_writes = bytes_per_second == 0;
@@ -126,7 +128,9 @@ class PoolShelfServer final : public ShelfServer,
     if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
       runtime_.request_polling();
     }
-    if (is_data_transfer(request)) data_threads_.balance_load(request.connection_id, payload.size());
+    if (is_data_transfer(request)) {
+      data_threads_.balance_load(request.connection_id, request.opcode != ShelfOpcode::kRead);
+    }
     dispatch_request(request, payload);
   }
 
@@ -153,6 +157,9 @@ class PoolShelfServer final : public ShelfServer,
         send_status(request, status ? disks_.record_heartbeat() : status);
         return;
       }
+      case ShelfOpcode::kRestart:
+        send_status(request, begin_restart());
+        return;
       case ShelfOpcode::kListDevices:
         send_reply(request, view_as_bytes(disks_.list_devices().SerializeAsString()));
         return;
@@ -190,6 +197,14 @@ class PoolShelfServer final : public ShelfServer,
     }
     send_status(request, make_error(ErrorCode::kInvalidArgument, "opcode {} is unknown",
                                     std::to_underlying(request.opcode)));
+  }
+
+  Status begin_restart() {
+    if (disks_.get_process() == nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition, "this server is not a shelf's process");
+    }
+    disks_.get_process()->begin_restart();
+    return {};
   }
 
   void start_search(ReceivedShelfRequest request, ByteSpan payload) {
@@ -282,7 +297,10 @@ class PoolShelfServer final : public ShelfServer,
     if (auto status = disks_.check_session(request); !status) return forward_error(status);
     Result<ShelfDisk*> disk = disks_.find_disk(request.disk_index);
     if (disk && request.opcode != ShelfOpcode::kRead) {
-      if (request.disk_index == kLogDiskIndex) disks_.record_log_write();
+      if (request.disk_index == kLogDiskIndex) {
+        disks_.record_log_write();
+        data_threads_.record_log_write();
+      }
       report_shelf_write(request.epoch);
     }
     return disk;
