@@ -87,6 +87,27 @@ class MoveTest : public testing::Test, public MoveCluster {
   PoolClient& host_ = add_host(volume_id_);
 };
 
+TEST_F(MoveTest, CopyOfACompressedVolumeAndItsSnapshotIsCompressed) {
+  const VolumeId id =
+      world
+          .run_task(create_volume(*pairs[0].administrator, "records", kSectorCount * kSectorSize,
+                                  /*is_compressed=*/true))
+          .value();
+  PoolClient& host = add_host(id);
+  write_randomly(host, id, 200);
+  ASSERT_TRUE(take_snapshot(0, "records", "first"));
+  write_randomly(host, id, 200);
+  const SectorValues contents = read_contents(0, "records");
+  const SectorValues snapshot_contents = read_contents(0, "records@first");
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"records"})));
+  get_settled_used_bytes(1);
+  EXPECT_EQ(read_contents(1, "records"), contents);
+  EXPECT_EQ(read_contents(1, "records@first"), snapshot_contents);
+  const proto::VolumeInfo copy = list_volumes(1, "records").volumes(0);
+  EXPECT_TRUE(copy.is_compressed());
+  EXPECT_GT(copy.saved_bytes(), copy.used_bytes() / 10);
+}
+
 TEST_F(MoveTest, CopiesAndStoresSharedBlocksOnce) {
   fill_range(host_, volume_id_, 0, kMiB, 1);
   ASSERT_TRUE(take_snapshot(0, "data", "old"));
