@@ -90,6 +90,12 @@ def run_latency(pair, variants, survivor=True, rounds=2, load=None, detail=0, se
                 print(values, f"w {w['p50_us']:.0f}/{w['p99_us']:.0f} r {rd['p50_us']:.0f}/{rd['p99_us']:.0f} send {r['send_delay']['p99_us']:.0f} cores {r['server_cores']:.1f}", *[e for _, e in read_events(pair.cluster, origin) if " P commit n" in e][2:3] * 0)
                 if values.get(0) == 1: print(*[e[18:] for _, e in read_events(pair.cluster, origin) if "a-pool0 P commit n" in e][:14], sep="|")
     set_switches({})
+def run_capacity(pair, variants):
+    with trial(pair, 2) as tb:
+        kill_home_owner(tb); time.sleep(0.5)
+        for values in variants:
+            set_switches(values); r = tb.measure_load(**target.CAPACITY_LOAD); print("cap", values, round(r["write"]["per_second"] + r["read"]["per_second"]))
+    set_switches({})
 def run_rate(pair, variants, rounds=1, detail=0):
     for _ in range(rounds):
       for name, options in (("w", dict(**target.VOLUME_LOAD, block_size=8192, read_fraction=0, threads=4)), ("s", target.STREAM_LOAD)):
