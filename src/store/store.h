@@ -93,6 +93,9 @@ struct BlockWrite {
   // The sectors of both masks are ignored in data. The masks are disjoint.
   SectorMask inherited_sectors = 0;  // They keep their contents, which could not be read.
   SectorMask lost_sectors = 0;       // Reads of them fail until they are overwritten.
+  // The results of Store::compress_ahead(). A size of 0 means that the block is stored as it is.
+  std::optional<uint16_t> fragment_size;
+  std::byte* fragment = nullptr;  // In CheckpointBatch::fragment_buffers.
 
   [[nodiscard]] std::pair<VolumeId, uint64_t> get_key() const { return {volume_id, block_index}; }
 };
@@ -121,6 +124,7 @@ struct CheckpointBatch {
   // The volumes whose writes are compressed, also in later_batches. It has no effect on a volume
   // that was first written without it, or on the copies of such a volume.
   LineageIds compressed_volumes;
+  std::vector<std::shared_ptr<const UninitializedBytes>> fragment_buffers;
 };
 
 // How a volume differs from a base volume before end_block. Both lists are sorted.
@@ -262,6 +266,11 @@ class Store {
   // that. It retries until it succeeds, or returns kStaleRequest to have the batch built again: a
   // BlockWrite::checksum does not match, or too many writes have inherited_sectors.
   virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
+
+  // Compresses batch.writes for as long as the previous write_checkpoint() runs, which leaves the
+  // encoder threads idle in part. It reorders them. The call is optional, and precedes the batch's
+  // write_checkpoint().
+  virtual Task<> compress_ahead(CheckpointBatch& batch) = 0;
 
   // No checkpoint starts a disk write for this long.
   virtual void defer_writes(Duration duration) = 0;

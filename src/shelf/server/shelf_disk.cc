@@ -12,6 +12,11 @@ namespace {
 constexpr uint64_t kEmptyCheckSize = 256 * kKiB;
 constexpr int kStallChecksPerTimeout = 8;
 
+// A data shelf's log disk is only a placeholder.
+bool holds_log(const ShelfDiskConfig& config) {
+  return config.disk_index == kLogDiskIndex && config.size_bytes > kEmptyCheckSize;
+}
+
 }  // namespace
 
 std::optional<proto::DiskLabel> parse_disk_label(ByteSpan label_slots) {
@@ -50,13 +55,11 @@ ShelfDisk::ShelfDisk(Runtime& runtime, ShelfDiskConfig config,
   }
   file_.emplace(runtime, std::move(*file), history, config_.stall_timeout);
   const uint64_t file_size = file_->get_size();
-  const bool is_size_possible = config_.disk_index < kFirstDataDiskIndex
-                                    ? file_size == kDiskLabelSize + config_.size_bytes
-                                    : file_size >= kEmptyCheckSize && file_size % kBlockSize == 0;
-  if (!is_size_possible) {
-    set_status(make_content_error(fmt::format("its size is {} bytes, but the cluster file needs {}",
-                                              file_size, kDiskLabelSize + config_.size_bytes)));
-  }
+  const bool is_resizable = config_.disk_index >= kFirstDataDiskIndex || holds_log(config_);
+  const bool is_size_possible = is_resizable
+                                    ? file_size >= kEmptyCheckSize && file_size % kBlockSize == 0
+                                    : get_size() == config_.size_bytes;
+  if (!is_size_possible) set_status(make_size_error());
 }
 
 Task<> ShelfDisk::load_label() {
@@ -89,8 +92,32 @@ Task<Status> ShelfDisk::read_or_create_label() {
   if (!label) co_return forward_error(label);
   if (Status status = check_size(*label); !status) co_return status;
   if (label->disk_id() == 0) co_return co_await create_label();
-  label_ = std::move(*label);
-  co_return Status();
+  if (!holds_log(config_) || get_size() >= config_.size_bytes) {
+    label_ = std::move(*label);
+    co_return Status();
+  }
+  // A label of release 0.1.0 has no size, so the file may have been truncated.
+  if (label->size_bytes() == 0) co_return make_size_error();
+  co_return co_await grow_log(std::move(*label));
+}
+
+// The larger journal_size takes effect later, and only if every log disk has grown. Until then the
+// present size suffices.
+Task<Status> ShelfDisk::grow_log(proto::DiskLabel label) {
+  const Status status = file_->extend(kDiskLabelSize + config_.size_bytes, config_.allocation);
+  if (!status) {
+    Logger(config_.shelf_name)
+        .log_warning("{} cannot grow for journal_size: {}", config_.path, status.error().message);
+    label_ = std::move(label);
+    co_return Status();
+  }
+  label.set_size_bytes(get_size());
+  co_return co_await store_label(std::move(label));
+}
+
+Status ShelfDisk::make_size_error() const {
+  return make_content_error(fmt::format("its size is {} bytes, but the cluster file needs {}",
+                                        file_->get_size(), kDiskLabelSize + config_.size_bytes));
 }
 
 Task<Status> ShelfDisk::create_label() {

@@ -105,6 +105,8 @@ class ShelfDisk {
   Task<Status> create_label();
   // Returns an empty label for an empty file, and for a spare that this disk may take.
   Result<proto::DiskLabel> parse_label(ByteSpan file_prefix);
+  Task<Status> grow_log(proto::DiskLabel label);
+  [[nodiscard]] Status make_size_error() const;
   [[nodiscard]] Status check_size(const proto::DiskLabel& label) const;
   // Verifies the stored label, and then writes it with change applied, unless change is null.
   Task<Status> update_label(LabelChange change);

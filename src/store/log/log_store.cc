@@ -4,6 +4,7 @@
 #include "store/log/family_encoding.h"
 #include "store/log/store_verifier.h"
 #include "store/map/block_sharing.h"
+#include "store/tree/tree_prefetch.h"
 
 namespace pairstore {
 namespace {
@@ -167,7 +168,23 @@ Task<std::optional<SharedBlockCount>> LogStore::count_shared_blocks(VolumeId vol
   co_return co_await scan_shared_blocks(pages_, checkpoint->map, volume_id, first_block);
 }
 
+Task<> LogStore::compress_ahead(CheckpointBatch& batch) {
+  if (threads_.is_empty() || !supports_feature(batch.feature_level, Feature::kCompression)) {
+    co_return;
+  }
+  FragmentCodec codec(environment_.make_cipher);
+  BlockCompressor compressor(pages_, codec, environment_.make_cipher);
+  co_await compressor.compress_batch(batch, is_writing_);
+}
+
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
+  is_writing_ = true;
+  Result<std::string> root = co_await write_with_retries(batch);
+  is_writing_ = false;
+  co_return root;
+}
+
+Task<Result<std::string>> LogStore::write_with_retries(const CheckpointBatch& batch) {
   array_->set_priority(batch.priority);
   has_family_runs_ = get_latest_checkpoint().has_family_runs ||
                      supports_feature(batch.feature_level, Feature::kFamilyRuns);
@@ -680,6 +697,24 @@ void LogStore::retry_unreadable_data() {
   segment_exceptions_.blocked_ids.clear();
   should_merge_data_ = true;
   environment_.request_checkpoint();
+}
+
+Task<> LogStore::prefetch_map() {
+  // See journal/7002.
+  constexpr size_t kMaxPagesPerTree = 4096;
+  constexpr size_t kMinTreesPerCache = 4;
+  constexpr Duration kMaxDuration = std::chrono::milliseconds(30);
+  Clock& clock = environment_.runtime;
+  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+  const auto start_prefetch = [&](const TreeOptions& options, const TreeState& tree) {
+    return prefetch_tree(
+        clock, pages_, options, tree.root,
+        std::min(kMaxPagesPerTree, caches_->pages.get_max_entry_count() / kMinTreesPerCache),
+        clock.get_time() + kMaxDuration);
+  };
+  const std::array tasks{start_prefetch(kOwnershipTree, checkpoint->map.ownership_tree),
+                         start_prefetch(kLocationTree, checkpoint->map.location_tree)};
+  for (const Task<>& task : tasks) co_await task;
 }
 
 Task<> LogStore::release_caches() {

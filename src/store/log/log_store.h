@@ -29,11 +29,15 @@ class LogStore final : public Store {
   Task<std::optional<SharedBlockCount>> count_shared_blocks(VolumeId volume_id,
                                                             uint64_t first_block) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
+  Task<> compress_ahead(CheckpointBatch& batch) override;
   void defer_writes(Duration duration) override { array_->defer_writes(duration); }
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;
   Status discard_unreadable_data() override;
 
+  // Loads the top of the block map, so that the first reads after open() do not each wait for a
+  // chain of pages. Destroy the task before the store.
+  Task<> prefetch_map();
   // Empties the caches. The task frees their memory in slices, and may outlive the store.
   // Destroying a store with full caches would block the event loop for up to 0.6 s per GiB.
   Task<> release_caches();
@@ -103,6 +107,7 @@ class LogStore final : public Store {
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
   [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
   [[nodiscard]] uint64_t get_max_capacity_bytes() const;
+  Task<Result<std::string>> write_with_retries(const CheckpointBatch& batch);
   // Retries failed disk writes and reclaims space. Fails if space or an interior page is missing.
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for enough disks, and for the release of the previous checkpoint unless they can overlap.
@@ -156,6 +161,7 @@ class LogStore final : public Store {
   std::shared_ptr<const PinnedCheckpoint> unconfirmed_;
   std::optional<CheckpointFailures> checkpoint_failures_;
   std::optional<TimePoint> disk_change_time_;  // Or that of open(). Nullopt before it has ended.
+  bool is_writing_ = false;                    // write_checkpoint() runs.
   bool is_recounting_ = false;  // The sweeps that follow a reattachment of ownership pages run.
   Transaction transaction_;
   PendingRelease pending_release_;  // Of unconfirmed_.

@@ -7,6 +7,9 @@
 
 namespace pairstore {
 
+// By volume and block.
+void sort_writes(std::span<BlockWrite> writes);
+
 // Compresses the blocks of one batch in groups: on the MapThreads, or without any on this thread.
 class BlockCompressor {
  public:
@@ -20,6 +23,10 @@ class BlockCompressor {
 
   BlockCompressor(PageStore& pages, FragmentCodec& codec, CipherFactory make_cipher)
       : pages_(pages), codec_(codec), make_cipher_(std::move(make_cipher)) {}
+
+  // See Store::compress_ahead(). Starts no further group once should_continue is false. It replaces
+  // all other calls, and requires MapThreads.
+  Task<> compress_batch(CheckpointBatch& batch, const bool& should_continue);
 
   // Samples the writes of each candidate, and selects the volumes with a compressible sample. So
   // incompressible data costs next to nothing. writes are sorted by volume.
@@ -38,6 +45,8 @@ class BlockCompressor {
   Task<Group> take_group();
 
  private:
+  // Moves the results of the oldest group to the first of started_writes, and removes those.
+  Task<> store_oldest_group(CheckpointBatch& batch, std::deque<BlockWrite*>& started_writes);
   void start_open_group();
   Task<Group> run_job(Group group);
 

@@ -352,11 +352,7 @@ Task<Status> BlockMapWriter::visit_chunks(std::span<const ChunkId> chunks, Chunk
 }
 
 Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
-  boost::sort::pdqsort_branchless(writes.begin(), writes.end(),
-                                  [](const BlockWrite& left, const BlockWrite& right) {
-                                    return absl::MakeUint128(left.volume_id, left.block_index) <
-                                           absl::MakeUint128(right.volume_id, right.block_index);
-                                  });
+  sort_writes(writes);
   const auto runs = split_into_runs(std::span(std::as_const(writes)), get_volume_chunk);
   std::vector<ChunkChange> changes;
   changes.reserve(runs.size());
@@ -507,7 +503,9 @@ Task<Status> BlockMapWriter::write_chunks(std::span<const std::span<ChunkChange>
     }
   }
   co_await reserve_update_time();
-  co_return co_await append_data(LogStream::kHostData, appends);
+  const Status status = co_await append_data(LogStream::kHostData, appends);
+  if (!status) co_return status;
+  co_return co_await written_fragments_.append_full_stripes();
 }
 
 void BlockMapWriter::add_slot_writes(const ChunkChange& change, OwnedBlocks written,
@@ -527,10 +525,13 @@ void BlockMapWriter::add_slot_writes(const ChunkChange& change, OwnedBlocks writ
     if (!checksum && options_.find_checksum) checksum = options_.find_checksum(write.data);
     const BlockAppend append{write.data, make_data_tag(key), checksum,
                              /*is_borrowed=*/checksum.has_value()};
-    if (lineage_id && !is_damaged) {
-      compressor_.add_block(append, *lineage_id);
-    } else {
+    if (!lineage_id || is_damaged || write.fragment_size == 0) {
       appends.push_back(append);
+    } else if (write.fragment_size) {
+      set_fragment_key(write.fragment, key);
+      written_fragments_.add_fragment({write.fragment, *write.fragment_size}, nullptr);
+    } else {
+      compressor_.add_block(append, *lineage_id);
     }
   }
 }

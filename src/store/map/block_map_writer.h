@@ -151,7 +151,8 @@ class BlockMapWriter {
   static bool set_own_blocks(ChunkChange& change, EntrySpan own_entries);
   // Returns true, with written_blocks set, if cached pages show that no ownership entry changes.
   bool try_find_cached_own_blocks(std::span<ChunkChange> changes);
-  // Adds the writes in written.mask to appends or to the compressor, or records them as destroyed.
+  // Adds the writes in written.mask to appends, to the compressor or to written_fragments_, or
+  // records them as destroyed.
   void add_slot_writes(const ChunkChange& change, OwnedBlocks written,
                        std::vector<BlockAppend>& appends);
   // Returns nullopt unless the volume's writes may be compressed.

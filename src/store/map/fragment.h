@@ -33,6 +33,10 @@ inline TreeKey get_fragment_key(ByteSpan fragment) {
   return consume_struct<FragmentHeader>(fragment).value().key;
 }
 
+inline void set_fragment_key(std::byte* fragment, TreeKey key) {
+  std::memcpy(&fragment[offsetof(FragmentHeader, key)], &key, sizeof(key));
+}
+
 struct Fragment {
   BlockAddress cell_address;
   // It determines the cell's checksum. That of the next cell of the column is one higher, so one

@@ -17,7 +17,7 @@ class FragmentPacker {
   FragmentPacker(SegmentLog& log, TimeSlicer& slicer, LogStream stream, EntryHandler on_append)
       : log_(log), slicer_(slicer), stream_(stream), on_append_(std::move(on_append)) {}
 
-  // owner keeps fragment valid.
+  // owner keeps fragment valid. It is null if fragment outlives this object.
   void add_fragment(ByteSpan fragment, const std::shared_ptr<const void>& owner);
   // Both may run concurrently with each other and with add_fragment(). They fail with kNoSpace.
   Task<Status> append_full_stripes() { return append_fragments(/*needs_full_stripe=*/true); }

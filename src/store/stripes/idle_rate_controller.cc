@@ -8,10 +8,10 @@ namespace pairstore::stripes {
 namespace {
 
 constexpr double kTailShare = 0.01;
-// A request is slow if it is more than this many buckets, or 1.4 to 1.5 times, above the baseline's
-// p99.
-constexpr size_t kToleratedBucketCount = 4;
-constexpr double kBaselineRetention = 0.85;  // At each pause.
+// A request is slow if it is more than this many buckets, or 1.6 to 1.75 times, above the
+// baseline's p99.
+constexpr size_t kToleratedBucketCount = 6;
+constexpr size_t kBaselinePauseCount = 7;
 constexpr double kMinBaselineRequestCount = 30;
 // Fewer requests of a class in one interval do not restrict the job.
 constexpr double kMinActiveRequestCount = 5;
@@ -30,14 +30,29 @@ double count_requests(const auto& buckets) {
   return std::accumulate(buckets.begin(), buckets.end(), 0.0);
 }
 
+// requests must not be empty.
+size_t find_p99_bucket(const HostLatencies::Histogram& requests) {
+  const double max_tail_count = kTailShare * count_requests(requests);
+  size_t bucket = requests.size();
+  for (double tail_count = 0; tail_count <= max_tail_count;) tail_count += requests[--bucket];
+  return bucket;
+}
+
+size_t find_lower_median(std::vector<size_t> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
+
 }  // namespace
 
 void IdleRateController::record_pause(const Sample& requests) {
   for (size_t class_index = 0; class_index < requests.size(); ++class_index) {
-    for (size_t bucket = 0; bucket < HostLatencies::kBucketCount; ++bucket) {
-      double& count = baselines_[class_index][bucket];
-      count = (kBaselineRetention * count) + requests[class_index][bucket];
-    }
+    auto& [pending_requests, p99_buckets] = baselines_[class_index];
+    std::ranges::transform(pending_requests, requests[class_index], pending_requests.begin(),
+                           std::plus());
+    if (count_requests(pending_requests) < kMinBaselineRequestCount) continue;
+    if (p99_buckets.size() == kBaselinePauseCount) p99_buckets.erase(p99_buckets.begin());
+    p99_buckets.push_back(find_p99_bucket(std::exchange(pending_requests, {})));
   }
 }
 
@@ -45,13 +60,10 @@ double IdleRateController::compute_adjustment(size_t class_index,
                                               const HostLatencies::Histogram& requests) const {
   const double request_count = count_requests(requests);
   if (request_count < kMinActiveRequestCount) return kIdleAdjustment;
-  const auto& baseline = baselines_[class_index];
-  const double baseline_count = count_requests(baseline);
-  if (baseline_count < kMinBaselineRequestCount) return 0;
-  size_t p99_bucket = baseline.size();
-  for (double tail_count = 0; tail_count <= kTailShare * baseline_count;) {
-    tail_count += baseline[--p99_bucket];
-  }
+  const std::vector<size_t>& p99_buckets = baselines_[class_index].p99_buckets;
+  if (p99_buckets.empty()) return 0;
+  // In a sum of the pauses' histograms, one pause during a stall would decide the p99.
+  const size_t p99_bucket = find_lower_median(p99_buckets);
   const size_t first_slow_bucket =
       std::min(p99_bucket + kToleratedBucketCount + 1, requests.size());
   const double slow_count = count_requests(std::span(requests).subspan(first_slow_bucket));

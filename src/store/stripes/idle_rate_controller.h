@@ -1,11 +1,13 @@
 #pragma once
 
+#include <vector>
+
 #include "store/host_latencies.h"
 
 namespace pairstore::stripes {
 
-// Finds the highest rate of a background job at which the hosts' p99 stays below 1.5 times its
-// value without the job. That baseline is measured in short pauses. See journal/5420.
+// Finds the highest rate of a background job at which the hosts' p99 stays below 1.75 times its
+// value without the job. That baseline is measured in short pauses. See journal/5420 and 7201.
 class IdleRateController {
  public:
   using Sample = std::array<HostLatencies::Histogram, HostLatencies::kClassCount>;
@@ -25,12 +27,17 @@ class IdleRateController {
   [[nodiscard]] bool are_hosts_idle() const { return are_hosts_idle_; }
 
  private:
+  // Of one class of requests.
+  struct Baseline {
+    HostLatencies::Histogram pending_requests{};  // Of pauses that had too few for a percentile.
+    std::vector<size_t> p99_buckets;              // Of the last pauses, oldest first.
+  };
+
   // Returns the natural logarithm of the factor by which the class asks to change the rate.
   [[nodiscard]] double compute_adjustment(size_t class_index,
                                           const HostLatencies::Histogram& requests) const;
 
-  std::array<std::array<double, HostLatencies::kBucketCount>, HostLatencies::kClassCount>
-      baselines_{};
+  std::array<Baseline, HostLatencies::kClassCount> baselines_;
   double rate_ = 2 * kMinBytesPerSecond;
   uint64_t transfer_size_ = 32 * kKiB;
   bool are_hosts_idle_ = false;

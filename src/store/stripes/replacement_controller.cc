@@ -53,7 +53,8 @@ void ReplacementController::start_safe_rebuilds() {
   const DiskMask candidates = select_candidates();
   if (candidates.none()) return;
   if (!retry_timer_->is_pending()) retry_timer_->start(kReplacementRetryInterval);
-  if (is_awaiting_probes_) return;
+  // Without degraded data the candidates hold no rows, so no probe can make them required.
+  if (is_awaiting_probes_ && table_.get_degraded_bytes() > 0) return;
   // The decision comes first, because an invalidated disk counts as intact.
   DiskMask safe_disks = can_rebuild_together(candidates) ? candidates : DiskMask();
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {

@@ -246,6 +246,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   void delete_segment(SegmentId segment_id) override {
     writer_.finish_stripe(segment_id);
     table_.delete_segment(segment_id);
+    if (is_restored_) replacements_.start_safe_rebuilds();
     retire_drained_shelves();
   }
 

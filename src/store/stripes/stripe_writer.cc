@@ -89,6 +89,13 @@ void StripeWriter::add_to_attempt(const SegmentPointer& segment) {
                   make_error(ErrorCode::kUnavailable, "only {} disks of segment {} are available",
                              written_column_count, segment->id));
   }
+  // A metadata segment has fewer data columns, so it would pass that check without any parity.
+  if (!disks_.has_write_quorum(segment->writable_disks)) {
+    record_probe("stripes.write_quorum_lost");
+    record_result(*attempt_, make_error(ErrorCode::kUnavailable,
+                                        "too few disks were available when segment {} was created",
+                                        segment->id));
+  }
   check_written_disks();
 }
 

@@ -1,6 +1,7 @@
 #include "store/tree/page_store.h"
 
 #include "base/test_hooks.h"
+#include "store/tree/page_allocator.h"
 
 namespace pairstore {
 namespace {
@@ -83,7 +84,7 @@ Task<Result<SharedPage>> PageStore::load_page(BlockPointer pointer, CachePriorit
 void PageStore::start_read(BlockPointer pointer, CachePriority priority) {
   record_probe("store.page_read");
   ++counters_.read_pages;
-  auto page = std::make_shared_for_overwrite<TreePage>();
+  auto page = allocate_page();
   const BlockRead read{pointer, reinterpret_cast<std::byte*>(page.get())};
   blocks_.read_blocks(
       std::span(&read, 1), [this, address = pointer.address, priority, page](const Status& status) {

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "store/tree/await_all.h"
+#include "store/tree/page_allocator.h"
 
 namespace pairstore {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kLeafUpdateCost(100);  // Mostly the replacement handler.
 std::shared_ptr<TreePage> build_page(uint32_t level, uint32_t stamp, EntrySpan children,
                                      EntrySpan entries) {
   PAIRSTORE_CHECK(children.size() + entries.size() <= kPageSlotCount);
-  auto page = std::make_shared_for_overwrite<TreePage>();
+  auto page = allocate_page();
   page->stamp = stamp;
   page->level = level;
   page->child_count = children.size();

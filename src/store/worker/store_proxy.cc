@@ -19,6 +19,11 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
   on_complete();
 }
 
+Task<std::monostate> add_empty_result(Task<> task) {
+  co_await task;
+  co_return std::monostate();
+}
+
 }  // namespace
 
 struct StoreProxy::Backend {
@@ -28,6 +33,7 @@ struct StoreProxy::Backend {
   std::map<uint64_t, std::shared_ptr<const PinnedCheckpoint>> pins;  // By checkpoint number.
   std::unique_ptr<Timer> status_timer;  // Null until the store is open.
   uint64_t status_count = 0;
+  Task<> prefetch_task;
 };
 
 struct StoreProxy::PublishedStatus {
@@ -74,6 +80,7 @@ void StoreProxy::close() {
   }
   loop_.run_on_worker([this] {
     task_runner_.cancel_tasks();
+    backend_->prefetch_task = {};
     worker_.get_state().cache_release_task = backend_->store->release_caches();
     backend_.reset();
   });
@@ -264,6 +271,10 @@ Task<Status> StoreProxy::open(std::string root) {
   WithView<Status> result = co_await task;
   if (result.first) {
     confirmed_view_ = std::move(result.second);
+    // The readers' queues fill with the backlog of a takeover, and the worker's stay short.
+    if (!readers_.empty()) {
+      loop_.post_to_worker([this] { backend_->prefetch_task = backend_->store->prefetch_map(); });
+    }
     switch_view(confirmed_view_);
   }
   co_return result.first;
@@ -312,6 +323,13 @@ Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& ba
   WithView<Result<std::string>> result = co_await task;
   unconfirmed_view_ = std::move(result.second);
   co_return result.first;
+}
+
+Task<> StoreProxy::compress_ahead(CheckpointBatch& batch) {
+  if (batch.compressed_volumes.empty()) co_return;
+  const auto task = run_task<std::monostate>(
+      [&batch](LogStore& store) { return add_empty_result(store.compress_ahead(batch)); });
+  co_await task;
 }
 
 void StoreProxy::defer_writes(Duration duration) {

@@ -44,6 +44,7 @@ class StoreProxy final : public Store, private DiskManager, private StoreReaders
   Task<std::optional<SharedBlockCount>> count_shared_blocks(VolumeId volume_id,
                                                             uint64_t first_block) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
+  Task<> compress_ahead(CheckpointBatch& batch) override;
   void defer_writes(Duration duration) override;
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;

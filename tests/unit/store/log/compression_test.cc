@@ -99,6 +99,78 @@ TEST_F(CompressionTest, FragmentsContinueAcrossCells) {
   expect_consistent_store();
 }
 
+class CompressionAheadTest : public CompressionTest {
+ protected:
+  CompressionAheadTest() {
+    bed_.start_encoder_threads(2);
+    reopen_store();
+    for (uint64_t index = 0; index < kRange.block_count; ++index) {
+      // Every fifth block is incompressible.
+      const MemoryDiskArray::Block& block = blocks_.emplace_back(bed_.encrypt_block(
+          index % 5 == 4 ? make_test_block(index) : make_compressed_block_(index), index));
+      batch_.writes.push_back({kRange.volume_id, index, block.data(), compute_crc32c(block)});
+    }
+    compress_all_volumes(batch_);
+  }
+
+  // The previous checkpoint lasts until the shelves return.
+  void compress_during_checkpoint() {
+    disks_.set_shelf_available(0, false);
+    disks_.set_shelf_available(1, false);
+    const CheckpointBatch empty_batch;
+    Task<Result<std::string>> previous = store_->write_checkpoint(empty_batch);
+    bed_.run_task(store_->compress_ahead(batch_));
+    disks_.set_shelf_available(0, true);
+    disks_.set_shelf_available(1, true);
+    ASSERT_TRUE(bed_.run_task(std::move(previous)));
+    store_->confirm_checkpoint();
+  }
+
+  size_t count_fragments() const {
+    return std::ranges::count_if(batch_.writes,
+                                 [](const BlockWrite& write) { return write.fragment_size > 0; });
+  }
+
+  void commit_and_verify_batch() {
+    root_ = bed_.run_task(store_->write_checkpoint(batch_)).value();
+    reopen_store();
+    EXPECT_EQ(store_->get_used_bytes(), (820 * 22 * kGranuleSize) + (204 * kBlockSize));
+    Bytes expected;
+    for (const MemoryDiskArray::Block& block : blocks_) append_bytes(expected, block);
+    EXPECT_TRUE(read_range(kRange) == expected);
+    EXPECT_THAT(bed_.run_task(store_->verify_contents()), testing::IsEmpty());
+  }
+
+  std::deque<MemoryDiskArray::Block> blocks_;
+  CheckpointBatch batch_;
+};
+
+TEST_F(CompressionAheadTest, CheckpointStoresTheFragments) {
+  compress_during_checkpoint();
+  EXPECT_EQ(count_fragments(), 820);
+  commit_and_verify_batch();
+}
+
+TEST_F(CompressionAheadTest, CheckpointCompressesTheRemainingBlocks) {
+  compress_during_checkpoint();
+  for (BlockWrite& write : std::span(batch_.writes).subspan(333)) write.fragment_size.reset();
+  commit_and_verify_batch();
+}
+
+TEST_F(CompressionAheadTest, NothingIsCompressedWithoutARunningCheckpoint) {
+  bed_.run_task(store_->compress_ahead(batch_));
+  EXPECT_EQ(count_fragments(), 0);
+  commit_and_verify_batch();
+}
+
+TEST_F(CompressionAheadTest, DamagedBlockFailsTheCheckpoint) {
+  blocks_[7][100] ^= std::byte{1};
+  compress_during_checkpoint();
+  const Result<std::string> root = bed_.run_task(store_->write_checkpoint(batch_));
+  ASSERT_FALSE(root);
+  EXPECT_EQ(root.error().code, ErrorCode::kStaleRequest);
+}
+
 TEST_F(CompressionTest, DisksHoldNoPlaintext) {
   write_blocks(list_blocks({1, 0, 8}));
   ASSERT_GT(store_->get_saved_bytes(), 0);

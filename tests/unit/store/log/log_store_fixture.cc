@@ -136,8 +136,9 @@ bool LogStoreFixture::try_commit_overlapping(const Changes& first, const Changes
   Volumes volumes = volumes_;
   const std::unique_ptr<OwnedBatch> first_batch = apply_changes(first, volumes);
   const std::unique_ptr<OwnedBatch> second_batch = apply_changes(second, volumes);
-  const std::string first_root =
-      bed_.run_task(store_->write_checkpoint(first_batch->batch)).value();
+  Task<Result<std::string>> first_checkpoint = store_->write_checkpoint(first_batch->batch);
+  bed_.run_task(store_->compress_ahead(second_batch->batch));
+  const std::string first_root = bed_.run_task(std::move(first_checkpoint)).value();
   Task<Result<std::string>> checkpoint = store_->write_checkpoint(second_batch->batch);
   const TimePoint deadline = bed_.get_runtime().get_time() + std::chrono::milliseconds(100);
   bed_.run_until([&] { return event_count-- == 0 || bed_.get_runtime().get_time() >= deadline; });

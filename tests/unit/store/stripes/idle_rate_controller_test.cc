@@ -62,6 +62,11 @@ TEST_F(IdleRateControllerTest, TakesBetweenAFifthAndHalfOfTheIdleCapacity) {
   }
 }
 
+TEST_F(IdleRateControllerTest, StallInOnePauseDoesNotRaiseTheBaseline) {
+  controller_.record_pause(draw_requests(/*job_rate=*/idle_bytes_per_second_));
+  EXPECT_LT(run_cycles(8), 0.5 * idle_bytes_per_second_);
+}
+
 TEST_F(IdleRateControllerTest, BackupDoesNotHideADatabase) {
   backup_request_count_ = 100;
   EXPECT_LT(run_cycles(40), 0.5 * idle_bytes_per_second_);

@@ -84,6 +84,23 @@ TEST_F(ReplacementTest, CheckpointsKeepTheIdOfAnOriginalThatIsStillRequired) {
   EXPECT_THAT(list_defects(), IsEmpty());
 }
 
+TEST_F(ReplacementTest, PoolWithoutDegradedDataWritesAfterTheLossOfAnotherShelf) {
+  commit_blocks(20);
+  disks_.crash_owner();
+  hide_original_disks({{0, 0}, {0, 1}});
+  reopen_array();  // The new owner probes the other disks before it accepts the replacements.
+  commit_blocks(20);
+  expect_unwritten({{0, 0}, {0, 1}});
+  ASSERT_GT(array_->get_degraded_bytes(), 0);
+  delete_segment(1);
+  ASSERT_EQ(array_->get_degraded_bytes(), 0);
+  hide_original_disks({{1, 0}, {1, 1}});
+  commit_blocks(20);
+  wait_for_rebuild();
+  expect_all_blocks_readable();
+  EXPECT_THAT(list_defects(), IsEmpty());
+}
+
 TEST_F(ReplacementTest, OperatorMustAcceptTheLossOfARequiredDisk) {
   commit_blocks(300);
   hide_original_disks(three_disks_);

@@ -166,6 +166,22 @@ TEST_F(StripeWriteTest, CheckpointWaitsWhileTwoShelvesAreDown) {
   EXPECT_TRUE(bed_.run_task(std::move(attempt)));
 }
 
+// Three disks could hold the data columns of a 3+3 segment, but none of its parity.
+TEST_F(StripeWriteTest, MetadataIsNotCommittedAfterTheWriteQuorumIsLost) {
+  array_->set_extra_metadata_parity(true);
+  disks_.set_disk_available({2, 1}, false);
+  bed_.run_task(array_->begin_checkpoint());
+  disks_.set_shelf_available(1, false);
+  array_->create_metadata_segment(1, SegmentWidth::kAvailableDisks);
+  const MemoryDiskArray::Block block = make_test_block(1);
+  std::vector<BlockPointer> pointers;
+  ASSERT_EQ(array_->append_blocks(1, std::array{BlockAppend{block.data(), {1}}}, pointers), 1);
+  ASSERT_EQ(array_->describe_segment(1).data_column_count, 3);
+  const Status status = bed_.run_task(array_->flush());
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(StripeWriteTest, FrozenShelfDelaysACheckpointByLessThan50Milliseconds) {
   commit_blocks(10);
   disks_.set_shelf_frozen(2, true);
