@@ -12,10 +12,10 @@ struct ThreadCounts {
 };
 
 // With fewer cores, a further thread only adds hand-offs (journal/0921-threads-and-polling.md).
-constexpr std::array<ThreadCounts, 5> kThreadCounts{{{0, 0}, {4, 1}, {8, 2}, {12, 3}, {24, 4}}};
+constexpr std::array<ThreadCounts, 5> kThreadCounts{{{0, 0}, {4, 1}, {8, 2}, {12, 3}, {16, 5}}};
 constexpr size_t kMinForcedCoresPerPool = 8;
 constexpr size_t kCoresPerLogThread = 4;
-constexpr size_t kMaxLogThreadCount = 2;
+constexpr size_t kMaxLogThreadCount = 3;
 // See journal/4000-front-end-threads.md.
 constexpr size_t kFrontEndThreadsPerEightCores = 3;
 constexpr size_t kMinFrontEndThreadCount = 2;

@@ -264,6 +264,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kRewrapKey:
       status = co_await coordinator_.rewrap_key(request.rewrap_key());
       break;
+    case proto::AdminRequest::kResizeJournal:
+      status = co_await coordinator_.resize_journal(request.resize_journal());
+      break;
     case proto::AdminRequest::kRecordAction:
     case proto::AdminRequest::kReadAuditLog:
     case proto::AdminRequest::kGetStatus:

@@ -48,7 +48,7 @@ void CopierThread::update_senders(const PoolState* state) {
       senders_.reset();
       return;
     }
-    if (!senders_) senders_ = std::make_unique<SenderSet>(worker.get_runtime(), pool_);
+    if (!senders_) senders_ = std::make_unique<SenderSet>(worker.get_runtime(), pool_, core_count_);
     senders_->assign_replications(assignments);
   });
 }

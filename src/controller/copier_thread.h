@@ -11,8 +11,8 @@ namespace pairstore {
 // owns it. Their thread starts with the first of them, and the pool's loop only admits their reads.
 class CopierThread {
  public:
-  CopierThread(Runtime& runtime, const PoolLocator& pool, Logger logger)
-      : runtime_(runtime), pool_(pool), logger_(std::move(logger)) {}
+  CopierThread(Runtime& runtime, const PoolLocator& pool, size_t core_count, Logger logger)
+      : runtime_(runtime), pool_(pool), core_count_(core_count), logger_(std::move(logger)) {}
   CopierThread(const CopierThread&) = delete;
   CopierThread& operator=(const CopierThread&) = delete;
   ~CopierThread();
@@ -27,6 +27,7 @@ class CopierThread {
 
   Runtime& runtime_;
   PoolLocator pool_;
+  size_t core_count_;
   Logger logger_;
   std::optional<uint64_t> metadata_version_;
   SenderAssignments assignments_;

@@ -45,7 +45,7 @@ class Services {
             runtime, options.memory_budget_bytes,
             Logger(options.pool.get_pool().name, events_.get()).make_event_logger("memory"),
             PoolThreads::get_budget_part_count(threads.get_front_end_count())),
-        copier_(runtime, options.pool, Logger(options.pool.get_pool().name)),
+        copier_(runtime, options.pool, options.core_count, Logger(options.pool.get_pool().name)),
         router_(runtime, options.pool, options.controller_index, *targets_, memory_budget_,
                 {.on_reply =
                      [this](const RequestContext& context, bool is_error) {
@@ -78,7 +78,8 @@ class Services {
                       .hosts = router_,
                       .events = *events_,
                       .speed = options.speed ? options.speed : std::make_shared<SharedSpeedState>(),
-                      .running_probe_count = options.running_probe_count}),
+                      .running_probe_count = options.running_probe_count,
+                      .journal_resize = options.journal_resize}),
         admin_({.clock = runtime,
                 .network = runtime,
                 .coordinator = coordinator_,
@@ -162,6 +163,8 @@ class Services {
       coordinator_.get_partner().accept_heartbeat_connection(std::move(connection));
     } else if (service == Service::kMirror) {
       coordinator_.add_mirror_connection(std::move(connection));
+    } else if (service == Service::kSecondaryMirror) {
+      coordinator_.add_secondary_mirror_connection(std::move(connection));
     } else if (service == Service::kJournalRead) {
       coordinator_.get_journal_reads().add_connection(std::move(connection));
     } else {

@@ -8,6 +8,7 @@
 #include "controller/shared_threads.h"
 #include "frontend/memory_budget.h"
 #include "frontend/target_directory.h"
+#include "ha/pending_resize.h"
 #include "protocol/admin.pb.h"
 #include "runtime/runtime.h"
 #include "telemetry/events/event_log.h"
@@ -67,6 +68,7 @@ struct PoolNodeOptions {
       std::make_shared<std::atomic<size_t>>();
   // Shared by the pools of a controller. Null gives this node one of its own, without a CPU probe.
   std::shared_ptr<SharedSpeedState> speed;
+  PendingJournalResize journal_resize;
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

@@ -71,7 +71,8 @@ Coordinator::Coordinator(const Options& options)
             .store_worker = options.store_worker,
             .partner = partner_,
             .health = health_,
-            .creation_id_offset = creation_id_offset_},
+            .creation_id_offset = creation_id_offset_,
+            .journal_resize = options.journal_resize},
       hosts_(options.hosts),
       standby_(node_, [this] { notify_change(); }),
       handover_policy_(node_, hosts_),
@@ -97,6 +98,10 @@ void Coordinator::add_mirror_connection(std::unique_ptr<Connection> connection) 
   standby_.add_mirror_connection(std::move(connection));
 }
 
+void Coordinator::add_secondary_mirror_connection(std::unique_ptr<Connection> connection) {
+  standby_.add_secondary_mirror_connection(std::move(connection));
+}
+
 void Coordinator::record_final_commit() {
   // The shelves' sessions show that this owner was not reverted with its memory.
   if (!has_shelf_majority()) return;
@@ -112,6 +117,7 @@ Task<> Coordinator::run_roles() {
 }
 
 Task<TakeoverRequest> Coordinator::stand_by() {
+  if (auto request = std::exchange(sealing_takeover_, std::nullopt)) co_return *request;
   while (true) {
     has_unhandled_change_ = false;
     co_await standby_.poll_mailbox();
@@ -181,11 +187,17 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
   if (replica_.is_outdated || replica_.is_unverified) discard_outdated_replica(last_record);
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);
-  partner_.publish_status();
+  if (!sealing_takeover_) partner_.publish_status();
   condition_.notify_all();
 }
 
 Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
+  if (request.resize_step == TakeoverRequest::ResizeStep::kConfirm) {
+    const Error cause =
+        co_await confirm_sealed_record(node_, ownership_->get_mailbox(), request.observed_epoch);
+    ownership_->end_epoch(cause);
+    co_return;
+  }
   const Result<TakeoverResult> result =
       co_await take_pool(node_, standby_, *ownership_, hosts_, request);
   const auto takeover = operator_takeover_.lock();

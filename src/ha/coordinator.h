@@ -24,6 +24,7 @@ class Coordinator {
     EventSink& events;
     std::shared_ptr<SharedSpeedState> speed;
     std::shared_ptr<std::atomic<size_t>> running_probe_count;
+    PendingJournalResize journal_resize;
   };
 
   explicit Coordinator(const Options& options);
@@ -43,6 +44,7 @@ class Coordinator {
     return is_serving() && ownership_->get_mailbox().get_reservation().has_voting_majority();
   }
   void add_mirror_connection(std::unique_ptr<Connection> connection);
+  void add_secondary_mirror_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] JournalReadService& get_journal_reads() { return journal_reads_; }
   // Call directly before the destruction, at an orderly stop.
   void record_final_commit();
@@ -57,6 +59,7 @@ class Coordinator {
   Task<Status> test_alert();
   Task<Status> record_revocations(const proto::AdminRequest::RecordRevocations& request);
   Task<Status> rewrap_key(const proto::AdminRequest::RewrapKey& request);
+  Task<Status> resize_journal(const proto::AdminRequest::ResizeJournal& request);
   [[nodiscard]] MasterKeys& get_master_keys() { return node_.master_keys; }
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;
@@ -82,6 +85,7 @@ class Coordinator {
   // Waits until the current mailbox record has a majority, or with needs_every_shelf, all three
   // shelves. Requires is_serving().
   Task<Status> confirm_record(bool needs_every_shelf);
+  [[nodiscard]] Status check_journal_resize(uint64_t capacity_bytes) const;
   Task<TakeoverRequest> stand_by();
   std::optional<TakeoverRequest> decide_operator_takeover();
   Task<> own_pool(const TakeoverRequest& request);
@@ -112,6 +116,8 @@ class Coordinator {
   Condition condition_;
   bool has_unhandled_change_ = false;
   std::weak_ptr<OperatorTakeover> operator_takeover_;
+  // Follows the current epoch directly, so that the partner does not take the pool.
+  std::optional<TakeoverRequest> sealing_takeover_;
   // Set by hand_over(), and reset with handover_veto_ set if the owner refuses.
   bool is_handover_requested_ = false;
   bool ignores_host_paths_ = false;  // Of the requested handover.

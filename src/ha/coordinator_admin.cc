@@ -56,6 +56,15 @@ proto::PoolStatus::ShelfContact get_shelf_contact(const ShelfClient& shelf, Dura
 
 std::string get_message(const Status& status) { return status ? "" : status.error().message; }
 
+proto::BackupStatus describe_backups(const PoolServer& server) {
+  const MoveQueryHandler::BackupCounters& counters = server.get_backup_counters();
+  proto::BackupStatus status;
+  status.set_comparison_count(counters.comparison_count);
+  status.set_failed_comparison_count(counters.failed_comparison_count);
+  status.set_changed_bytes(counters.changed_bytes);
+  return status;
+}
+
 constexpr int kMaxListedFenceCount = 16;
 
 void add_fences(const std::set<FencedWriter>& fences, proto::PoolStatus& status) {
@@ -131,6 +140,7 @@ proto::PoolStatus Coordinator::get_status() const {
       node_.replica.state.get_catalog().count_provisioned_sectors());
   *status.mutable_space() = ownership_->get_server().describe_space();
   *status.mutable_protection() = ownership_->get_server().describe_protection();
+  *status.mutable_backups() = describe_backups(ownership_->get_server());
   for (const std::string& name : ownership_->get_server().list_yielding_volumes()) {
     status.add_yielding_volume_names(name);
   }

@@ -3,6 +3,7 @@
 #include "ha/detection/health_monitor.h"
 #include "ha/detection/partner_monitor.h"
 #include "ha/mirror/log_request_sender.h"
+#include "ha/pending_resize.h"
 #include "ha/replica.h"
 #include "journal/local_log.h"
 #include "pool/encryption/pool_key.h"
@@ -28,6 +29,7 @@ struct NodeContext {
   HealthMonitor& health;
   // Set while an operator asks for the pool's creation: its MailboxRecord.id_offset.
   const std::optional<uint32_t>& creation_id_offset;
+  PendingJournalResize journal_resize;
 
   [[nodiscard]] const Settings& get_settings() const { return pool.get_settings(); }
   [[nodiscard]] const std::string& get_name() const {

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/journal_recovery.h"
+#include "ha/journal_resize.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/absent_partner.h"
 #include "ha/recovery/local_log_recovery.h"
@@ -72,6 +73,10 @@ void Standby::add_mirror_connection(std::unique_ptr<Connection> connection) {
       std::make_unique<MirrorReceiver>(node_, std::move(connection), [this] { on_change_(); });
 }
 
+void Standby::add_secondary_mirror_connection(std::unique_ptr<Connection> connection) {
+  if (receiver_) receiver_->add_secondary_connection(std::move(connection));
+}
+
 Task<> Standby::poll_mailbox() {
   if (const Status usable = check_journal_usable(node_); !usable && receiver_) {
     receiver_->refuse(usable.error());
@@ -84,6 +89,8 @@ Task<> Standby::poll_mailbox() {
   const CommitReceipts receipts = list_remote_receipts(node_, get_shelf_states());
   Result<proto::MailboxRecord> record = co_await read_record();
   if (record) record = check_journal_controller(node_, std::move(*record));
+  undecided_seal_epoch_.reset();
+  if (record) record = check_resize(std::move(*record));
   if (record && !reader_.is_journal_identified()) {
     if (!backup_status_) backup_status_ = co_await back_up_unidentified_journal(*record);
     if (!*backup_status_) record = forward_error(*backup_status_);
@@ -123,6 +130,24 @@ Task<Result<proto::MailboxRecord>> Standby::read_record() {
     // The merge needs the pool's UUID, which an empty journal gets from a read.
     if (pool_uuid == previous_uuid) co_return record;
   }
+}
+
+Result<proto::MailboxRecord> Standby::check_resize(proto::MailboxRecord record) {
+  const Status status = check_journal_capacity(node_, record);
+  if (status) return record;
+  if (record.journal_capacity_bytes() != node_.journal_resize.capacity_bytes) {
+    return forward_error(status);
+  }
+  if (const Status disposable = check_journal_disposable(node_.replica.journal, record);
+      !disposable) {
+    return forward_error(disposable);
+  }
+  if (is_capacity_decided(record, get_shelf_states())) {
+    node_.journal_resize.on_sealed();
+  } else if (reader_.is_owner_silent(node_.get_settings().detection.peer_timeout)) {
+    undecided_seal_epoch_ = record.epoch();
+  }
+  return forward_error(status);
 }
 
 // A journal of release 0.1.0 that no record lists is outdated, or holds another installation's
@@ -184,6 +209,10 @@ bool Standby::lacks_partner_shelf_versions() const {
 
 std::optional<TakeoverRequest> Standby::decide_takeover() {
   const TimePoint now = node_.runtime.get_time();
+  if (undecided_seal_epoch_ && now >= next_attempt_time_) {
+    return TakeoverRequest{.observed_epoch = *undecided_seal_epoch_,
+                           .resize_step = TakeoverRequest::ResizeStep::kConfirm};
+  }
   const bool has_hang_started = hang_backoff_.record_owner_state(is_owner_hung(), now);
   if (hang_backoff_.should_wait(now) && !is_mutation_enabled("hang-backoff")) {
     record_probe("standby.waits_for_hung_owner");

@@ -16,6 +16,7 @@ class Standby {
   Standby(const NodeContext& node, Callback<> on_change);
 
   void add_mirror_connection(std::unique_ptr<Connection> connection);
+  void add_secondary_mirror_connection(std::unique_ptr<Connection> connection);
   // Reads the mailbox, accepts a waiting mirror connection, and evaluates the local journal.
   Task<> poll_mailbox();
 
@@ -66,6 +67,9 @@ class Standby {
  private:
   // Reads the record from the shelves that neither controller knows to be rolled back.
   Task<Result<proto::MailboxRecord>> read_record();
+  // Returns record if it is for a ring of this size. Otherwise advances a pending resize, and
+  // fails.
+  Result<proto::MailboxRecord> check_resize(proto::MailboxRecord record);
   Task<Status> back_up_unidentified_journal(const proto::MailboxRecord& record);
   Task<> restore_journal(const proto::MailboxRecord& record);
   void merge_partner_shelf_versions();
@@ -103,6 +107,8 @@ class Standby {
   Status readiness_;
   Status partner_wait_;
   std::optional<Status> backup_status_;  // Of back_up_unidentified_journal().
+  // Of a record with the pending journal size, whose writer has failed before it had a majority.
+  std::optional<Epoch> undecided_seal_epoch_;
   bool may_omit_absent_nodes_ = false;
   // True from the end of an epoch of this controller until the partner is known to serve.
   bool has_served_last_ = false;

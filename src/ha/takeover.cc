@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "ha/data_loss_report.h"
 #include "ha/journal_recovery.h"
+#include "ha/journal_resize.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/abandoned_records.h"
 #include "ha/recovery/local_log_recovery.h"
@@ -43,6 +44,7 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
                               const TakeoverRequest& request) {
   const std::string& owner = record.current_owner();
   if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
+  if (Status status = check_journal_capacity(node, record); !status) return status;
   if (request.accept_data_loss) return {};
   if (const auto missing = find_missing_commit(node, record)) {
     return make_missing_commit_error(node, record, *missing);
@@ -275,6 +277,19 @@ Task<> write_ownership_record(Mailbox& mailbox, const proto::MailboxRecord& adop
   co_await mailbox.wait_until_durable();
 }
 
+// Replaces steps 5 to 7 in a resize of the journal. Returns the cause of the epoch's end.
+Task<Status> write_sealed_record(const NodeContext& node, Mailbox& mailbox,
+                                 proto::MailboxRecord record) {
+  record_probe("resize.seal_started");
+  // Whichever record prevails, the index does not match its checkpoint.
+  node.replica.is_indexed = false;
+  seal_record(node.journal_resize.capacity_bytes, record);
+  mailbox.replace_record(record);
+  co_await mailbox.wait_until_durable();
+  record_probe("resize.sealed");
+  co_return check_journal_capacity(node, record);
+}
+
 // Builds the index, the catalog and the duplicate table, unless mirroring has kept them
 // current.
 Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPosition checkpoint) {
@@ -337,6 +352,21 @@ void serve_hosts(const NodeContext& node, Ownership& ownership, HostFrontEnd& ho
 
 }  // namespace
 
+Task<Error> confirm_sealed_record(const NodeContext& node, Mailbox& mailbox, Epoch observed_epoch) {
+  mailbox.get_reservation().reserve_shelves();
+  const Status status = co_await mailbox.adopt_record(observed_epoch, /*accept_data_loss=*/false);
+  if (!status) co_return status.error();
+  const Status capacity = check_journal_capacity(node, mailbox.get_record());
+  if (capacity) {
+    co_return Error{.code = ErrorCode::kUnavailable,
+                    .message = "the reserved shelves lack the record with the new journal_size"};
+  }
+  mailbox.update_record([](proto::MailboxRecord& /*record*/) {});
+  co_await mailbox.wait_until_durable();
+  record_probe("resize.seal_confirmed");
+  co_return capacity.error();
+}
+
 Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby,
                                        Ownership& ownership, HostFrontEnd& hosts,
                                        const TakeoverRequest& request) {
@@ -393,6 +423,10 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   proto::MailboxRecord record = make_ownership_record(
       adopted, describe_new_owner(node, ownership.get_epoch(), adopted, has_lost_data));
   if (adopted.epoch() == 0) set_default_log_location(node, mailbox.get_reservation(), record);
+  if (request.resize_step == TakeoverRequest::ResizeStep::kSeal && has_only_empty_records(ring)) {
+    status = co_await write_sealed_record(node, mailbox, record);
+    co_return forward_error(status);
+  }
   co_await write_ownership_record(mailbox, adopted, record);
   record_probe("takeover.record_written");
   trace.finish_phase("record");

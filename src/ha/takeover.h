@@ -9,6 +9,12 @@ namespace pairstore {
 class Standby;
 
 struct TakeoverRequest {
+  enum class ResizeStep : uint8_t {
+    kNone,
+    kSeal,     // If the journal is empty, write a record for the pending size instead of serving.
+    kConfirm,  // Only give a majority to such a record, which may be on one shelf.
+  };
+
   std::string reason;
   // The record epoch that reason is about. A newer record needs a new decision.
   Epoch observed_epoch = 0;
@@ -20,6 +26,7 @@ struct TakeoverRequest {
   bool has_omitted_partner = false;
   // From the first sign of the owner's failure to the decision. Zero if there was no failure.
   Duration detection_time{};
+  ResizeStep resize_step = ResizeStep::kNone;
 
   bool operator==(const TakeoverRequest&) const = default;
 };
@@ -46,6 +53,9 @@ uint64_t find_fallback_journal_id(const NodeContext& node, const proto::MailboxR
 
 // Fails with kDataLoss unless the replica's scanned ring reaches the record's committed position.
 Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record);
+
+// Performs ResizeStep::kConfirm with a new mailbox. Returns the cause of the epoch's end.
+Task<Error> confirm_sealed_record(const NodeContext& node, Mailbox& mailbox, Epoch observed_epoch);
 
 // On success, ownership serves the hosts. It must be new.
 Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby,

@@ -53,7 +53,16 @@ Status check_region_headers(ByteSpan first_block, ByteSpan region_block, const P
   return {};
 }
 
-// Returns zeros for the bytes that the file lacks.
+}  // namespace
+
+std::string get_journal_path(const ControllerConfig& controller) {
+  return controller.directory + "/journal";
+}
+
+std::string get_journal_path(const PoolLocator& pool, size_t controller_index) {
+  return get_journal_path(pool.get_pair().controllers[controller_index]);
+}
+
 Bytes read_header_block(const std::string& path, uint64_t offset) {
   Bytes block(kBlockSize);
   std::ifstream(path, std::ios::binary)
@@ -62,10 +71,12 @@ Bytes read_header_block(const std::string& path, uint64_t offset) {
   return block;
 }
 
-}  // namespace
-
-std::string get_journal_path(const PoolLocator& pool, size_t controller_index) {
-  return pool.get_pair().controllers[controller_index].directory + "/journal";
+void copy_resized_header(ByteSpan block, MutableByteSpan region) {
+  copy_into(region, block);
+  std::optional<RegionHeader> header = load_region_header(block);
+  if (!header) return;
+  header->region_size = region.size();
+  store_region_header(*header, region);
 }
 
 Status JournalRegion::check_stored_headers(const PoolLocator& pool, size_t controller_index) {

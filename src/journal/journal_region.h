@@ -6,7 +6,12 @@
 
 namespace pairstore {
 
+std::string get_journal_path(const ControllerConfig& controller);
 std::string get_journal_path(const PoolLocator& pool, size_t controller_index);
+// Returns zeros for the bytes that the file lacks. Blocks, and bypasses the Runtime.
+Bytes read_header_block(const std::string& path, uint64_t offset);
+// Makes block, the header of another region, that of region. Only the size changes.
+void copy_resized_header(ByteSpan block, MutableByteSpan region);
 
 // One pool's part of a controller's journal file: a header block, followed by the ring.
 class JournalRegion {

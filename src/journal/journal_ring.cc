@@ -165,6 +165,16 @@ void JournalRing::pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t
   });
 }
 
+void JournalRing::wait_for_threads() const {
+  pins_.wait_for_release();
+  if (store_window_) store_window_->close();
+}
+
+std::shared_ptr<RingStoreWindow> JournalRing::create_store_window() {
+  if (store_window_) store_window_->close();
+  return store_window_ = std::make_shared<RingStoreWindow>(memory_);
+}
+
 void JournalRing::post_reader(WorkerLoop& thread, uint64_t begin_offset, Callback<> reader) {
   thread.post_to_worker(
       [reader = std::move(reader), pin = pins_.pin_bytes(thread, begin_offset)]() mutable {

@@ -8,6 +8,7 @@
 #include "journal/damage_table.h"
 #include "journal/record.h"
 #include "journal/ring_pins.h"
+#include "journal/ring_store_window.h"
 
 namespace pairstore {
 
@@ -98,8 +99,11 @@ class JournalRing {
   [[nodiscard]] uint64_t get_stable_offset() const {
     return std::min(head_.offset, pins_.get_store_offset());
   }
-  // Blocks until no callback of another thread accesses the ring.
-  void wait_for_threads() const { pins_.wait_for_release(); }
+  // Blocks until no callback of another thread accesses the ring, and closes the store window.
+  void wait_for_threads() const;
+  // Closes the previous window. The caller must close the result before the ring is reset or loses
+  // a suffix.
+  std::shared_ptr<RingStoreWindow> create_store_window();
 
   // Returns a prefix of the range [begin_offset, end_offset) that does not wrap.
   [[nodiscard]] ByteSpan get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const;
@@ -193,6 +197,7 @@ class JournalRing {
   UninitializedBytes sector_crcs_;
   DamageTable damage_table_;
   RingPins pins_;
+  std::shared_ptr<RingStoreWindow> store_window_;
 };
 
 }  // namespace pairstore

@@ -18,7 +18,8 @@ class LogThreads {
         min_backlog_bytes_(std::min(kMinBacklogBytes, ring_capacity / kMinBacklogsPerRing)),
         is_forced_(is_forced) {}
 
-  // The first thread serves the logs, and the last one the mirror.
+  // The first thread serves the logs, the second the mirror, and the third its secondary
+  // connection. A single thread serves both the logs and the mirror.
   Status start_threads(size_t thread_count) {
     while (threads_.size() < thread_count) {
       Result<std::unique_ptr<WorkerLoop>> thread = runtime_.start_worker();
@@ -34,8 +35,14 @@ class LogThreads {
     return threads_.empty() ? nullptr : threads_.front().get();
   }
   [[nodiscard]] WorkerLoop* find_mirror_thread() const {
-    return threads_.empty() ? nullptr : threads_.back().get();
+    return threads_.size() < 2 ? find_log_thread() : threads_[1].get();
   }
+  // Returns null unless there are three threads.
+  [[nodiscard]] WorkerLoop* find_secondary_mirror_thread() const {
+    return threads_.size() < 3 ? nullptr : threads_[2].get();
+  }
+  // The queue of the mirror's thread from which the secondary connection shares its work.
+  [[nodiscard]] uint64_t get_secondary_mirror_threshold() const { return 4 * min_backlog_bytes_; }
 
   // Call with the records that await their commit.
   void record_backlog(uint64_t size_bytes, uint64_t record_count) {

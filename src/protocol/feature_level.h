@@ -34,6 +34,7 @@ enum class Feature : uint8_t {
   kKeyRotation = 5,
   kLocalLogs = 5,
   kPipelinedGroups = 5,  // More than two groups of the disk log can be outstanding.
+  kSecondaryMirror = 5,
 
   // The store.
   kFamilyRuns = 3,

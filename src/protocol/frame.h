@@ -15,15 +15,16 @@ inline constexpr size_t kMaxHostFrameBodySize = 257 * kKiB;
 
 // What a connection is for. The connecting side names it in the handshake.
 enum class Service : uint8_t {
-  kHost = 1,         // Host to controller: host_protocol.h.
-  kRelay = 2,        // Host to controller, which forwards every frame to and from its partner.
-  kAdmin = 3,        // Operator to controller: admin.proto.
-  kWatchdog = 4,     // Watchdog to its controller's partner: watchdog.proto.
-  kHeartbeat = 5,    // Controller to partner: pair.proto.
-  kMirror = 6,       // Owner to partner: pair.proto and mirror_protocol.h.
-  kShelf = 7,        // Controller to shelf: shelf_protocol.h.
-  kJournalRead = 8,  // Controller to partner: mirror_protocol.h.
-  kPortal = 9,       // Watchdog to the partner's watchdog: portal.proto.
+  kHost = 1,              // Host to controller: host_protocol.h.
+  kRelay = 2,             // Host to controller, which forwards every frame to and from its partner.
+  kAdmin = 3,             // Operator to controller: admin.proto.
+  kWatchdog = 4,          // Watchdog to its controller's partner: watchdog.proto.
+  kHeartbeat = 5,         // Controller to partner: pair.proto.
+  kMirror = 6,            // Owner to partner: pair.proto and mirror_protocol.h.
+  kShelf = 7,             // Controller to shelf: shelf_protocol.h.
+  kJournalRead = 8,       // Controller to partner: mirror_protocol.h.
+  kPortal = 9,            // Watchdog to the partner's watchdog: portal.proto.
+  kSecondaryMirror = 10,  // Owner to partner: mirror_protocol.h.
 };
 
 enum class FrameType : uint32_t {

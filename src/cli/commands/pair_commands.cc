@@ -6,6 +6,8 @@
 #include "cli/commands/unsafe_writers.h"
 #include "cli/output.h"
 #include "config/topology.h"
+#include "config/units.h"
+#include "manager/admin/journal_resize.h"
 #include "manager/admin/rolling_restart.h"
 
 namespace pairstore {
@@ -81,6 +83,19 @@ Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime
   co_return co_await restart;
 }
 
+Task<Status> run_journal_resize(SharedPairArguments arguments, Runtime& runtime,
+                                const ClusterConfig& config) {
+  const auto pools = find_pair_pools(config, arguments->name);
+  if (!pools) co_return forward_error(pools);
+  const Task<Status> resize = resize_journal(runtime, *pools, arguments->move_options);
+  const Status status = co_await resize;
+  if (status) {
+    print_notice(fmt::format("{} runs with journal_size = {}", arguments->name,
+                             format_size(pools->front().get_pair().journal_size_bytes)));
+  }
+  co_return status;
+}
+
 }  // namespace
 
 void add_pair_commands(Command& root) {
@@ -97,6 +112,15 @@ void add_pair_commands(Command& root) {
        }) {
     command.add_option("PAIR", arguments->name, "Name in the cluster file").set_required();
   }
+
+  Command resize = pair.add_subcommand(
+      "resize-journal", "Apply the cluster file's journal_size. Hosts pause for some seconds");
+  resize.add_option("PAIR", arguments->name, "Name in the cluster file").set_required();
+  resize.add_flag("--ignore-host-paths", arguments->move_options.ignore_host_paths,
+                  "Proceed although a host does not reach both controllers, and may stall");
+  resize.add_duration_option("--timeout", arguments->move_options.timeout,
+                             "How long to wait for each restart, and for the resize itself");
+  resize.set_cluster_task(std::bind_front(run_journal_resize, arguments));
 
   Command catalog = root.add_subcommand("catalog", "Maintain the volume catalog in etcd");
   add_api_command(catalog, "rebuild", "Correct the catalog from the contents of the pools",

@@ -15,6 +15,7 @@
 #include "daemon/daemon_process.h"
 #include "daemon/nodes/controller_restart.h"
 #include "daemon/nodes/cuttable_network.h"
+#include "daemon/nodes/journal_file.h"
 #include "daemon/nodes/process_monitor.h"
 #include "daemon/nodes/status_page.h"
 #include "daemon/portal/portal_takeover.h"
@@ -123,7 +124,9 @@ ClusterConfig resolve_target_addresses(ClusterConfig cluster, const NodeLocation
 Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessRestart& restart) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
   if (!node) return forward_error(node);
+  PairConfig& pair = cluster.pairs[node->pair_index];
   if (options.is_startup_check) {
+    pair.journal_size_bytes = JournalFile(pair, node->node_index).get_size();
     return check_controller_startup(cluster, node->pair_index, node->node_index);
   }
   const Result<std::string> master_key = load_master_key(cluster);
@@ -131,6 +134,10 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
   DaemonProcess process(options);
   if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
   if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
+  // The lock's previous holder may have replaced the file.
+  JournalFile journal_file(pair, node->node_index);
+  pair.journal_size_bytes = journal_file.get_size();
+  journal_file.prepare_resize();
 
   cluster = resolve_target_addresses(std::move(cluster), *node);
   std::shared_ptr<SharedThreads> threads;
@@ -186,7 +193,9 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
                       .threads = threads,
                       .targets = targets,
                       .running_probe_count = running_probe_count,
-                      .speed = speed});
+                      .speed = speed,
+                      .journal_resize = journal_file.describe_resize(
+                          index, [&restart] { restart.stop_for_restart(); })});
       });
   if (!started) return started;
 
@@ -205,7 +214,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
   const auto take_snapshot = [&loops](const PoolLocator& pool) {
     return std::bind_front(add_controller_metrics, pool, loops[pool.pool_index].node->get_status());
   };
-  return process.run_until_stopped(
+  const Status stopped = process.run_until_stopped(
       {.marker_directory = node->directory,
        .apply_markers = apply_markers,
        .on_stop = [&page] { (*page)->report_exit(); },
@@ -213,6 +222,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
        .metrics_address = node->metrics_address,
        .metric_sources = list_metric_sources(process, cluster, *node, take_snapshot),
        .certificate = &certificate});
+  return stopped ? journal_file.finish_resize() : stopped;
 }
 
 Status serve_disks(const ClusterConfig& cluster, const DaemonOptions& options,

@@ -18,8 +18,8 @@ constexpr Duration kMaxSampleInterval = std::chrono::milliseconds(100);
 constexpr size_t kDelaySampleCount = 16;
 constexpr Duration kMinRoundInterval = std::chrono::seconds(10);
 constexpr Duration kMaxRoundInterval = std::chrono::seconds(80);
-// A drop of the traffic shortens the interval by this factor.
-constexpr int kTrafficDropSpeedup = 10;
+// A drop of the traffic, or a starved machine, shortens the interval by this factor.
+constexpr int kSymptomSpeedup = 10;
 constexpr Duration kRoundTimeout = std::chrono::seconds(3);
 constexpr Duration kMaxResyncDeferral = std::chrono::seconds(8);
 // One round can meet a passing stall.
@@ -91,11 +91,18 @@ Task<> SpeedMonitor::sample_delays() {
   }
 }
 
+void SpeedMonitor::sample_usage() {
+  usage_.add_sample(report_);
+  if (node_.shared->cpu_probe) {
+    stolen_time_.add_sample(*node_.shared->cpu_probe, node_.runtime.get_time(), report_);
+  }
+  report_.set_has_late_wakeups(node_.shared->late_loop_count > 0);
+}
+
 Task<> SpeedMonitor::run_rounds() {
   while (true) {
     co_await sleep_for(node_.runtime, UsageMeter::kSampleInterval);
-    usage_.add_sample(report_);
-    report_.set_has_late_wakeups(node_.shared->late_loop_count > 0);
+    sample_usage();
     const std::optional<proto::PeerStatus>& status = node_.partner.get_recent_status();
     const bool is_found_slow = status && status->health().speed().slow_round_count() > 1;
     node_.shared->is_found_slow = is_found_slow;
@@ -141,21 +148,22 @@ std::optional<proto::SpeedReport> SpeedMonitor::plan_round(const proto::SpeedRep
 
   const TimePoint now = node_.runtime.get_time();
   const Duration idle_time = now - last_comparison_time_;
+  const bool has_slowed = usage_.has_traffic_dropped() ||
+                          is_starved(/*faster=*/partner, /*slower=*/report_, SpeedSuspicion::kNone);
   if (slow_round_) {
     // The hosts' only controller is probed rarely, or when it may have become slow itself.
-    const bool has_slowed = node_.shared->delayed_pool_count > 0 && usage_.has_traffic_dropped();
+    const bool may_be_slow = node_.shared->delayed_pool_count > 0 && has_slowed;
     if (now - last_round_time_ < kMinRoundInterval) return std::nullopt;
     proto::SpeedReport request = slow_round_->own;
-    request.set_is_one_sided(!has_slowed && idle_time < kMaxRoundInterval);
+    request.set_is_one_sided(!may_be_slow && idle_time < kMaxRoundInterval);
     return request;
   }
   if (node_.shared->delayed_pool_count == 0) {
     if (idle_time >= kMinRoundInterval) comparison_interval_ = {};
     return std::nullopt;
   }
-  if (idle_time * (usage_.has_traffic_dropped() ? kTrafficDropSpeedup : 1) < comparison_interval_) {
-    return std::nullopt;
-  }
+  const bool has_symptom = has_slowed || is_starved(report_, partner, SpeedSuspicion::kNone);
+  if (idle_time * (has_symptom ? kSymptomSpeedup : 1) < comparison_interval_) return std::nullopt;
   return make_comparison_request(report_, partner,
                                  report_.has_late_wakeups() || partner.has_late_wakeups());
 }
@@ -204,9 +212,15 @@ void SpeedMonitor::evaluate_round(const proto::SpeedReport& partner) {
     if (has_sped_up(slow_round_->own, slow_round_->partner, partner)) {
       has_partner_sped_up_ = impairment_.can_end(now);
     } else if (impairment_.is_active()) {
-      impairment_.record_symptom(impairment_.get_description(), now);
+      // Without the hosts' queues, the probes show which resource is the cause.
+      const std::string resource = find_slow_resource(slow_round_->own, partner, suspicion_);
+      if (resource.empty()) {
+        impairment_.record_symptom(impairment_.get_description(), now);
+      } else {
+        record_verdict(resource);
+      }
     }
-  } else if (!has_met_request(partner)) {
+  } else if (!has_met_request(partner) || is_starved(report_, partner, SpeedSuspicion::kNone)) {
     record_probe("speed.partner_is_unready");
     suspicion_ = SpeedSuspicion::kUnready;
   }
@@ -234,8 +248,12 @@ void SpeedMonitor::evaluate_comparison(const proto::SpeedReport& partner) {
   report_.set_slow_round_count(std::min(report_.slow_round_count() + 1, kVerdictRoundCount));
   if (report_.slow_round_count() < kVerdictRoundCount) return;
   suspicion_ = SpeedSuspicion::kSlow;
+  record_verdict(resource);
+}
+
+void SpeedMonitor::record_verdict(const std::string& resource) {
   if (impairment_.record_symptom(fmt::format("{} is slow: {}", node_.partner_name, resource),
-                                 now)) {
+                                 node_.runtime.get_time())) {
     record_probe("speed.partner_is_slow");
     node_.logger.log_warning("{}", impairment_.get_description());
   }

@@ -80,12 +80,14 @@ class SpeedMonitor {
   };
 
   Task<> sample_delays();
+  void sample_usage();
   Task<> run_rounds();
   // Returns the request of a round that is due.
   std::optional<proto::SpeedReport> plan_round(const proto::SpeedReport& partner);
   Task<> run_round(proto::SpeedReport request, bool is_initiator);
   void evaluate_round(const proto::SpeedReport& partner);
   void evaluate_comparison(const proto::SpeedReport& partner);
+  void record_verdict(const std::string& resource);
   void end_verdict();
 
   Dependencies node_;
@@ -95,6 +97,7 @@ class SpeedMonitor {
 
   // The rest is for the first pool.
   UsageMeter usage_;
+  StolenTimeMeter stolen_time_;
   proto::SpeedReport report_;
   SpeedSuspicion suspicion_ = SpeedSuspicion::kNone;
   std::optional<Comparison> slow_round_;  // The last one, while the partner is or may be slow.

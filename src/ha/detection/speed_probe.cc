@@ -19,6 +19,10 @@ constexpr size_t kUsageWindow = 3;
 constexpr size_t kTrafficWindow = 10;
 constexpr double kBaselineWindow = 50;
 constexpr double kDroppedTrafficRatio = 0.6;
+constexpr Duration kStolenTimeSampleInterval = std::chrono::seconds(1);
+constexpr size_t kStolenTimeWindow = 4;  // In those intervals.
+// The fraction of an idle machine rests on a few ticks, so it counts as less.
+constexpr uint64_t kMinRunnableTickCount = 20;
 
 TrafficSample sum_process_traffic(Runtime& runtime) {
   TrafficSample sum;
@@ -177,6 +181,23 @@ void UsageMeter::discard_samples() {
 bool UsageMeter::has_traffic_dropped() const {
   return samples_.size() > kTrafficWindow &&
          bytes_per_second_ < kDroppedTrafficRatio * baseline_bytes_per_second_;
+}
+
+void StolenTimeMeter::add_sample(const CpuProbe& cpu_probe, TimePoint now,
+                                 proto::SpeedReport& report) {
+  if (sample_time_ && now - *sample_time_ < kStolenTimeSampleInterval) return;
+  sample_time_ = now;
+  samples_.push_back(cpu_probe.read_machine_ticks());
+  if (samples_.size() > kStolenTimeWindow + 1) samples_.pop_front();
+  const auto compute_growth = [this](uint64_t MachineCpuTicks::* counter) {
+    return std::max(samples_.back().*counter, samples_.front().*counter) -
+           samples_.front().*counter;
+  };
+  const uint64_t stolen_count = compute_growth(&MachineCpuTicks::stolen_count);
+  const uint64_t runnable_count = stolen_count + compute_growth(&MachineCpuTicks::busy_count);
+  report.set_stolen_cpu_fraction(
+      static_cast<double>(stolen_count) /
+      static_cast<double>(std::max(runnable_count, kMinRunnableTickCount)));
 }
 
 Task<> probe_cpu_capacity(Clock& clock, CpuProbe& probe, proto::SpeedReport& report) {

@@ -50,6 +50,18 @@ class UsageMeter {
   double baseline_bytes_per_second_ = 0;
 };
 
+// Follows the CPU time that a hypervisor withholds. Unlike a probe's figures, that costs the hosts
+// nothing, and covers seconds.
+class StolenTimeMeter {
+ public:
+  // Reads the machine's counters once per second, and then sets stolen_cpu_fraction of report.
+  void add_sample(const CpuProbe& cpu_probe, TimePoint now, proto::SpeedReport& report);
+
+ private:
+  std::optional<TimePoint> sample_time_;
+  std::deque<MachineCpuTicks> samples_;
+};
+
 // Both run beside the hosts' load, ask for the requested capacities of report, and set the probed
 // and total ones.
 Task<> probe_cpu_capacity(Clock& clock, CpuProbe& probe, proto::SpeedReport& report);

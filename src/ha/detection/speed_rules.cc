@@ -18,6 +18,9 @@ constexpr double kMaxRequestedBytesPerSecond = 16.0 * kKiB * kMiB;
 // A readiness probe loads the shelves of a survivor, which has little to spare (journal/6000). A
 // link of 1 Gbit/s still fails it.
 constexpr double kMaxReadinessBytesPerSecond = 256 * kMiB;
+// No probe of one thread shows three times this bandwidth, and trying takes half of a pool's loop
+// while its hosts wait (journal/7001).
+constexpr double kMinUncomparedBytesPerSecond = 512 * kMiB;
 // The totals differ on equal machines that others contend for, if one process has more threads or
 // connections. The probes differ on equal machines if one is busier. So both must differ.
 constexpr double kSlowTotalRatio = 3;
@@ -25,6 +28,10 @@ constexpr double kSlowProbeRatio = 2;
 constexpr double kSlowSumRatio = 2;
 constexpr double kRecoveredTotalRatio = 2;
 constexpr double kMinSpeedup = 1.5;
+// Of the granted fractions of the CPU time. Each preemption also stalls the mirror, so from a
+// factor of two on, the partner alone carries more than the pair (journal/7301).
+constexpr double kStarvedRatio = 2;
+constexpr double kStillStarvedRatio = 1.5;
 
 proto::SpeedReport make_speed_request(double thread_count, uint32_t core_count, double send_rate,
                                       double receive_rate) {
@@ -68,17 +75,21 @@ bool is_link_slower(const proto::SpeedReport& faster, const proto::SpeedReport& 
          sum_directions(faster, fast_link) > kSlowSumRatio * sum_directions(slower, slow_link);
 }
 
-std::string compare_resources(const proto::SpeedReport& faster, const proto::SpeedReport& slower,
-                              SpeedSuspicion suspicion) {
+std::string compare_probes(const proto::SpeedReport& faster, const proto::SpeedReport& slower,
+                           SpeedSuspicion suspicion) {
   if (is_much_slower(faster.cpu(), slower.cpu(), suspicion == SpeedSuspicion::kSlow)) {
     return fmt::format("it gets {:.1f} cores, and its partner {:.1f}", slower.cpu().total(),
                        faster.cpu().total());
   }
-  if (is_link_slower(faster, slower, &proto::SpeedReport::send, suspicion)) {
+  // A queue in one direction also delays the replies to the other's probe.
+  const bool receives_slowly =
+      is_link_slower(faster, slower, &proto::SpeedReport::receive, suspicion);
+  if (is_link_slower(faster, slower, &proto::SpeedReport::send, suspicion) &&
+      (!receives_slowly || slower.send().total() < kSlowTotalRatio * slower.receive().total())) {
     return fmt::format("it sends {:.0f} MiB/s, and its partner {:.0f}",
                        slower.send().total() / kMiB, faster.send().total() / kMiB);
   }
-  if (is_link_slower(faster, slower, &proto::SpeedReport::receive, suspicion)) {
+  if (receives_slowly) {
     return fmt::format("it receives {:.0f} MiB/s, and its partner {:.0f}",
                        slower.receive().total() / kMiB, faster.receive().total() / kMiB);
   }
@@ -93,8 +104,11 @@ proto::SpeedReport make_comparison_request(const proto::SpeedReport& own,
   const double thread_count =
       std::max(kMinComparedThreadCount,
                kComparisonFactor * std::max(own.cpu().used(), partner.cpu().used()));
-  const double rate =
-      kComparisonFactor * std::max(sum_used_bandwidth(own), sum_used_bandwidth(partner));
+  const bool are_both_fast = std::min(sum_used_bandwidth(own), sum_used_bandwidth(partner)) >=
+                             kMinUncomparedBytesPerSecond;
+  const double rate = are_both_fast ? 0
+                                    : kComparisonFactor * std::max(sum_used_bandwidth(own),
+                                                                   sum_used_bandwidth(partner));
   return make_speed_request(includes_cpu ? thread_count : 0,
                             std::min(own.core_count(), partner.core_count()), rate, rate);
 }
@@ -125,11 +139,24 @@ bool has_met_request(const proto::SpeedReport& report) {
       [](const Capacity* capacity) { return 2 * capacity->probed() >= capacity->requested(); });
 }
 
+bool is_starved(const proto::SpeedReport& faster, const proto::SpeedReport& slower,
+                SpeedSuspicion suspicion) {
+  const double ratio = suspicion == SpeedSuspicion::kSlow ? kStillStarvedRatio : kStarvedRatio;
+  return 1 - faster.stolen_cpu_fraction() > ratio * (1 - slower.stolen_cpu_fraction());
+}
+
 std::string find_slow_resource(const proto::SpeedReport& own, const proto::SpeedReport& partner,
                                SpeedSuspicion suspicion) {
-  if (!compare_resources(/*faster=*/partner, /*slower=*/own, SpeedSuspicion::kNone).empty())
-    return "";
-  return compare_resources(own, partner, suspicion);
+  if (!compare_probes(/*faster=*/partner, /*slower=*/own, SpeedSuspicion::kNone).empty()) return "";
+  std::string resource = compare_probes(own, partner, suspicion);
+  // The probes prevail over stolen time, also if this controller's slower link is idle. Otherwise
+  // the two rules would move the pools back and forth.
+  if (!resource.empty() || !is_starved(own, partner, suspicion) ||
+      !compare_probes(/*faster=*/partner, /*slower=*/own, SpeedSuspicion::kSlow).empty()) {
+    return resource;
+  }
+  return fmt::format("its hypervisor withholds {:.0f}% of its CPU time, and its partner's {:.0f}%",
+                     100 * partner.stolen_cpu_fraction(), 100 * own.stolen_cpu_fraction());
 }
 
 bool has_sped_up(const proto::SpeedReport& own, const proto::SpeedReport& partner,
@@ -140,7 +167,8 @@ bool has_sped_up(const proto::SpeedReport& own, const proto::SpeedReport& partne
            is_much_slower(own_capacity, later_capacity, /*is_known_slow=*/true) &&
            later_capacity.total() <= kMinSpeedup * earlier_capacity.total();
   };
-  return !is_still_slow(own.cpu(), partner.cpu(), later.cpu()) &&
+  return !is_starved(own, later, SpeedSuspicion::kSlow) &&
+         !is_still_slow(own.cpu(), partner.cpu(), later.cpu()) &&
          !is_still_slow(own.send(), partner.send(), later.send()) &&
          !is_still_slow(own.receive(), partner.receive(), later.receive());
 }
@@ -150,7 +178,8 @@ std::string describe_capacities(const proto::SpeedReport& report) {
     return fmt::format("{:.1f}/{:.1f}/{:.1f}", capacity.used() / unit, capacity.probed() / unit,
                        capacity.total() / unit);
   };
-  return fmt::format("cores {}, MiB/s sent {}, received {}", describe_capacity(report.cpu(), 1),
+  return fmt::format("cores {} ({:.0f}% stolen), MiB/s sent {}, received {}",
+                     describe_capacity(report.cpu(), 1), 100 * report.stolen_cpu_fraction(),
                      describe_capacity(report.send(), kMiB),
                      describe_capacity(report.receive(), kMiB));
 }

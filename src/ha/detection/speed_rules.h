@@ -28,8 +28,12 @@ enum class SpeedSuspicion : uint8_t {
   kSlow,     // It has to be faster to recover than it had to be to stay in use.
 };
 
+// True if slower's hypervisor grants a much smaller fraction of the CPU time that it asks for.
+bool is_starved(const proto::SpeedReport& faster, const proto::SpeedReport& slower,
+                SpeedSuspicion suspicion);
+
 // Describes a resource of which the partner has much less, or returns an empty string. Both reports
-// have the same request. If each controller has less of some resource, neither is slow.
+// have the same request. If the probes of each show less of some resource, neither is slow.
 std::string find_slow_resource(const proto::SpeedReport& own, const proto::SpeedReport& partner,
                                SpeedSuspicion suspicion);
 

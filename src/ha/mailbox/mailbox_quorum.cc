@@ -11,10 +11,6 @@
 namespace pairstore {
 namespace {
 
-uint64_t get_journal_capacity(const PoolLocator& pool) {
-  return pool.get_pair().get_journal_region_size() - kBlockSize;
-}
-
 proto::MailboxRecord make_initial_record(const PoolLocator& pool) {
   proto::MailboxRecord record;
   record.set_format_version(kMailboxFormatVersion);
@@ -42,6 +38,10 @@ std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& 
 
 }  // namespace
 
+uint64_t get_journal_capacity(const PoolLocator& pool) {
+  return pool.get_pair().get_journal_region_size() - kBlockSize;
+}
+
 Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record) {
   if (record.format_version() == 0 || record.format_version() > kMailboxFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -63,13 +63,11 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
                       "restore the cluster file, or the shelves' own disk files",
                       cluster_uuid.to_text(), pool.cluster->uuid.to_text());
   }
-  if (record.home_owner() != get_home_owner(pool) ||
-      record.journal_capacity_bytes() != get_journal_capacity(pool)) {
+  if (record.home_owner() != get_home_owner(pool)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the pool was created with home owner {} and a journal ring of {} bytes, but "
-                      "the cluster file gives {} and {}; restore the cluster file",
-                      record.home_owner(), record.journal_capacity_bytes(), get_home_owner(pool),
-                      get_journal_capacity(pool));
+                      "the pool was created with home owner {}, but the cluster file gives {}; "
+                      "restore the cluster file",
+                      record.home_owner(), get_home_owner(pool));
   }
   return stripes::check_shelves_listed(stripes::extract_array_state(record.store_root()), pool);
 }

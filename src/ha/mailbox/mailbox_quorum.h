@@ -54,4 +54,7 @@ void update_known_versions(ShelfVersions& known_versions, size_t shelf_index,
 // Fails if this release, with the cluster file of pool, cannot serve the pool of record.
 Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record);
 
+// Returns the size of the ring that the cluster file of pool gives.
+uint64_t get_journal_capacity(const PoolLocator& pool);
+
 }  // namespace pairstore

@@ -19,8 +19,10 @@ constexpr Duration kSamplePeriod = std::chrono::seconds(1);
 // The highest rate of this many periods counts, so that a brief stall does not lower the limit.
 constexpr size_t kSampleCount = 8;
 constexpr size_t kPeriodsPerMeasurement = 4;
-// A measurement doubles its read size until a read takes this long.
+// A measurement doubles its read size until a read takes this long, and kMinDurationGrowth times as
+// long as the previous one. Otherwise a stall or a queue has determined its duration, not its size.
 constexpr Duration kMinMeasuredReadDuration = std::chrono::milliseconds(100);
+constexpr double kMinDurationGrowth = 1.5;
 constexpr uint64_t kFirstMeasuredReadSize = 64 * kKiB;
 
 uint64_t compute_rate(uint64_t byte_count, Duration duration) {
@@ -57,7 +59,8 @@ Task<> BacklogLimiter::run_periods() {
     samples_.push_front({.write_rate = compute_rate(disk_log_.get_logged_bytes() - start_bytes,
                                                     node_.runtime.get_time() - start_time)});
     samples_.resize(std::min(samples_.size(), kSampleCount));
-    if (ring_.get_head().offset - get_backlog_offset() > compute_max_backlog_bytes() / 2 &&
+    if (!callbacks_.is_mirror_in_sync() &&
+        ring_.get_head().offset - get_backlog_offset() > compute_max_backlog_bytes() / 2 &&
         !has_read_rate(kPeriodsPerMeasurement)) {
       samples_.front().read_rate = co_await measure_read_rate();
     }
@@ -90,6 +93,8 @@ Task<std::optional<uint64_t>> BacklogLimiter::measure_read_rate() {
   record_probe("backlog.read_rate_measured");
   const uint64_t capacity = ring_.get_capacity();
   uint64_t offset = align_down(get_backlog_offset(), kBlockSize) % capacity;
+  uint64_t rate = 0;
+  std::optional<Duration> previous_duration;
   for (uint64_t size = kFirstMeasuredReadSize;; offset += std::exchange(size, 2 * size)) {
     if (offset + size > capacity) offset = 0;
     const UninitializedBytes buffer(size);
@@ -99,18 +104,23 @@ Task<std::optional<uint64_t>> BacklogLimiter::measure_read_rate() {
                                                  capacity, offset, buffer.get_bytes());
     if (!status) co_return std::nullopt;
     const Duration duration = node_.runtime.get_time() - start_time;
-    if (duration >= kMinMeasuredReadDuration ||
-        2 * size > std::min<uint64_t>(kMaxDiskTransferSize, capacity)) {
-      co_return compute_rate(size, duration);
+    rate = std::max(rate, compute_rate(size, duration));
+    const bool is_limited_by_size = duration >= kMinMeasuredReadDuration && previous_duration &&
+                                    duration >= kMinDurationGrowth * *previous_duration;
+    if (is_limited_by_size || 2 * size > std::min<uint64_t>(kMaxDiskTransferSize, capacity)) {
+      co_return rate;
     }
+    previous_duration = duration;
   }
 }
 
 void BacklogLimiter::apply_limit() {
   const bool had_limit = max_backlog_bytes_.has_value();
   max_backlog_bytes_.reset();
-  if (has_read_rate(kSampleCount) && !is_mutation_enabled("backlog-limit"))
+  if (!callbacks_.is_mirror_in_sync() && has_read_rate(kSampleCount) &&
+      !is_mutation_enabled("backlog-limit")) {
     max_backlog_bytes_ = compute_max_backlog_bytes();
+  }
   ring_.set_backlog_limit(mirrored_offset_, max_backlog_bytes_);
   if (had_limit) callbacks_.on_journal_space();
   if (ring_.get_usable_bytes() == ring_.get_capacity() || !ring_.is_half_full()) return;

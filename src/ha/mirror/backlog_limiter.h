@@ -16,6 +16,8 @@ class BacklogLimiter {
     Callback<> request_checkpoint;
     // The ring's usable bytes may have grown.
     Callback<> on_journal_space;
+    // Commits then wait for the mirror, so a takeover needs no record that the partner lacks.
+    std::function<bool()> is_mirror_in_sync;
   };
 
   // The partner is assumed to have the ring's present records.

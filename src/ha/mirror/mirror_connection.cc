@@ -13,14 +13,25 @@ void send_append_frame(Connection& connection, const MirrorAppend& append, ByteS
   connection.send_frame(FrameType::kMirrorAppend, {view_struct_bytes(append), bytes});
 }
 
+// Returns the number of final bytes of body that it has stored. The loop stores those up to the end
+// of the block that could hold the next header, because its local log reads that far.
+size_t store_append_suffix(RingStoreWindow* window, FrameType type, ByteSpan body) {
+  const auto append = consume_struct<MirrorAppend>(body);
+  if (window == nullptr || type != FrameType::kMirrorAppend || !append) return 0;
+  const uint64_t offset = align_up(append->offset + sizeof(RecordHeader), kBlockSize);
+  const ByteSpan suffix = body.subspan(std::min(offset - append->offset, body.size()));
+  if (suffix.empty() || !window->try_store_bytes(offset, suffix)) return 0;
+  record_probe("log_thread.stored_append");
+  return suffix.size();
+}
+
 }  // namespace
 
 MirrorConnection::MirrorConnection(Runtime& runtime, JournalRing& ring,
-                                   std::unique_ptr<Connection> connection,
-                                   ConnectionCallbacks callbacks)
+                                   std::unique_ptr<Connection> connection, Callbacks callbacks)
     : runtime_(runtime),
       ring_(ring),
-      callbacks_(std::make_shared<ConnectionCallbacks>(std::move(callbacks))) {
+      callbacks_(std::make_shared<Callbacks>(std::move(callbacks))) {
   if (!callbacks_->on_drain) callbacks_->on_drain = [] {};
   set_local_connection(std::move(connection));
 }
@@ -79,7 +90,7 @@ void MirrorConnection::set_local_connection(std::unique_ptr<Connection> connecti
   local_ = std::move(connection);
   local_->set_callbacks(
       {.on_frame = [callbacks = callbacks_](FrameType type,
-                                            ByteSpan body) { callbacks->on_frame(type, body); },
+                                            ByteSpan body) { callbacks->on_frame({type, body}); },
        .on_close = [callbacks = callbacks_](const Error& error) { callbacks->on_close(error); },
        .on_drain = [callbacks = callbacks_] { callbacks->on_drain(); }});
 }
@@ -158,25 +169,27 @@ ConnectionCallbacks MirrorConnection::make_remote_callbacks(WorkerLoop& thread, 
   };
   return {
       .on_frame =
-          [this, post_to_loop, &remote](FrameType type, ByteSpan body) {
+          [this, post_to_loop, &remote, window = window_](FrameType type, ByteSpan body) {
             remote.undelivered_bytes += sizeof(FrameHeader) + body.size();
             if (remote.undelivered_bytes >= kMaxUndeliveredBytes) {
               record_probe("log_thread.mirror_paused");
               remote.connection->set_reading_paused(true);
             }
-            post_to_loop([this, type, copy = copy_bytes(body)](ConnectionCallbacks& callbacks) {
-              confirm_delivery(sizeof(FrameHeader) + copy.size());
-              callbacks.on_frame(type, copy);
+            const size_t stored_size = store_append_suffix(window.get(), type, body);
+            Bytes copy = copy_bytes(body.first(body.size() - stored_size));
+            post_to_loop([this, type, stored_size, copy = std::move(copy)](Callbacks& callbacks) {
+              confirm_delivery(sizeof(FrameHeader) + copy.size() + stored_size);
+              callbacks.on_frame({type, copy, stored_size});
             });
           },
       .on_close =
           [post_to_loop](const Error& error) {
-            post_to_loop([error](ConnectionCallbacks& callbacks) { callbacks.on_close(error); });
+            post_to_loop([error](Callbacks& callbacks) { callbacks.on_close(error); });
           },
       .on_drain =
           [this, post_to_loop, &remote] {
             if (remote.sent_bytes == 0) return;  // A receiver needs no hand-off for each ack.
-            post_to_loop([this, sent_bytes = remote.sent_bytes](ConnectionCallbacks& callbacks) {
+            post_to_loop([this, sent_bytes = remote.sent_bytes](Callbacks& callbacks) {
               drained_bytes_ = sent_bytes;
               callbacks.on_drain();
             });

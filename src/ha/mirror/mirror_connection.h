@@ -7,14 +7,26 @@
 
 namespace pairstore {
 
+struct MirrorFrame {
+  FrameType type;
+  ByteSpan body;
+  uint64_t stored_size = 0;  // body lacks so many final bytes of an append, which are in the ring.
+};
+
 // Either end of a mirror connection, which moves between the loop and a log thread. That thread
-// encrypts the ring's bytes in place, and passes copies of the frames that it receives to the loop.
-// All methods and callbacks run on the loop.
+// encrypts the ring's bytes in place, stores most received ones in the ring, and passes copies of
+// the rest to the loop. All methods and callbacks run on the loop.
 class MirrorConnection {
  public:
-  // callbacks.admit_frame is not used, and callbacks.on_drain is optional.
+  // See ConnectionCallbacks.
+  struct Callbacks {
+    Callback<const MirrorFrame&> on_frame;
+    Callback<const Error&> on_close;
+    Callback<> on_drain;  // Optional.
+  };
+
   MirrorConnection(Runtime& runtime, JournalRing& ring, std::unique_ptr<Connection> connection,
-                   ConnectionCallbacks callbacks);
+                   Callbacks callbacks);
   MirrorConnection(const MirrorConnection&) = delete;
   MirrorConnection& operator=(const MirrorConnection&) = delete;
   ~MirrorConnection();
@@ -22,6 +34,8 @@ class MirrorConnection {
   // Moves the connection to thread, or to the loop if that is null, unless it is closing or still
   // moving. Requires that a frame has arrived, and must not be called from a callback.
   void move_to_thread(WorkerLoop* thread);
+  // From its next move on, a thread stores appends through window.
+  void set_store_window(std::shared_ptr<RingStoreWindow> window) { window_ = std::move(window); }
   // Returns null while the connection is on a thread.
   [[nodiscard]] Connection* find_local_connection() const { return local_.get(); }
 
@@ -51,7 +65,8 @@ class MirrorConnection {
 
   Runtime& runtime_;
   JournalRing& ring_;
-  std::shared_ptr<ConnectionCallbacks> callbacks_;  // Shared, because each may destroy this object.
+  std::shared_ptr<RingStoreWindow> window_;
+  std::shared_ptr<Callbacks> callbacks_;  // Shared, because each may destroy this object.
   std::unique_ptr<Connection> local_;
   WorkerLoop* thread_ = nullptr;  // Set while remote_ has the connection.
   std::unique_ptr<Remote> remote_;

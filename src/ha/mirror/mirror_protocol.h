@@ -1,12 +1,19 @@
 // The mirror connection. After a proto::MirrorStart and the kMirrorMetadata frames that it
 // announces, the owner sends kMirrorAppend frames. The partner answers each batch of them with one
 // kMirrorAck.
+//
+// A saturated owner also opens a Service::kSecondaryMirror connection, and sends a MirrorStart with
+// the same epoch and journal_id. After the partner's empty kMirrorAck, it may send any append with
+// bytes there. The next append of the primary connection then skips those offsets.
 #pragma once
 
 #include "journal/local_log.h"
 #include "journal/record.h"
 
 namespace pairstore {
+
+// While there is a secondary connection. It bounds what the partner must queue.
+inline constexpr uint64_t kMaxUnacknowledgedMirrorBytes = 16 * kMiB;
 
 // Followed by bytes of the journal, which need not end with a record.
 struct MirrorAppend {

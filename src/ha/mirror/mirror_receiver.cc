@@ -28,7 +28,7 @@ MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connecti
       replica_(node.replica),
       replayer_(node.replica.state),
       connection_(node.runtime, node.replica.get_ring(), std::move(connection),
-                  {.on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+                  {.on_frame = [this](const MirrorFrame& frame) { handle_frame(frame); },
                    .on_close =
                        [this](const Error& /*error*/) {
                          is_closed_ = true;
@@ -109,6 +109,8 @@ void MirrorReceiver::report_metadata_progress() {
 void MirrorReceiver::start_receiving() {
   repairer_.emplace(node_, std::nullopt);
   received_offset_ = start_.start().offset();
+  window_ = replica_.get_ring().create_store_window();
+  connection_.set_store_window(window_);
   is_logging_ = start_.requests_local_log() && node_.uses_local_logs(record_);
   if (is_logging_) {
     node_.local_log.start(
@@ -122,6 +124,13 @@ void MirrorReceiver::start_receiving() {
 
 void MirrorReceiver::stop_receiving() {
   repairer_.reset();
+  secondary_connection_.reset();
+  // A takeover continues at the head, so no later scan may find the records that a thread has
+  // stored beyond it.
+  if (const auto window = std::exchange(window_, nullptr); window && window->close()) {
+    record_probe("mirror.stored_appends_discarded");
+    replica_.get_ring().erase_next_header();
+  }
   if (std::exchange(is_logging_, false)) node_.local_log.stop();
 }
 
@@ -132,10 +141,56 @@ void MirrorReceiver::refuse(const Error& error) {
   connection_.close_with_error(error);
 }
 
-void MirrorReceiver::handle_frame(FrameType type, ByteSpan body) {
+void MirrorReceiver::add_secondary_connection(std::unique_ptr<Connection> connection) {
+  if (!window_ || is_secondary_accepted_) return;
+  // The owner fails the mirror if a connection that it has used closes.
+  secondary_connection_.emplace(
+      node_.runtime, replica_.get_ring(), std::move(connection),
+      MirrorConnection::Callbacks{
+          .on_frame = [this](const MirrorFrame& frame) { handle_secondary_frame(frame); },
+          .on_close = [this](const Error& /*error*/) { secondary_connection_.reset(); }});
+  secondary_connection_->set_store_window(window_);
+}
+
+void MirrorReceiver::handle_frame(const MirrorFrame& frame) {
   if (is_closed_) return;  // A thread has received it before the refusal.
-  const Status status = has_start_ ? handle_append(type, body) : handle_start(type, body);
+  const Status status = has_start_ ? sequence_append(frame, /*is_secondary=*/false)
+                                   : handle_start(frame.type, frame.body);
   if (!status) refuse(status.error());
+}
+
+void MirrorReceiver::handle_secondary_frame(const MirrorFrame& frame) {
+  if (!is_secondary_accepted_) {
+    accept_secondary_connection(frame);
+  } else if (const Status status = sequence_append(frame, /*is_secondary=*/true); !status) {
+    refuse(status.error());
+  }
+}
+
+void MirrorReceiver::accept_secondary_connection(const MirrorFrame& frame) {
+  const auto start = parse_message<proto::MirrorStart>(frame.body);
+  // Each resync has its own journal ID, so no connection of an earlier mirror matches.
+  if (frame.type != FrameType::kMirrorStart || !start || start->epoch() != start_.epoch() ||
+      start->journal_id() != start_.journal_id()) {
+    secondary_connection_.reset();
+    return;
+  }
+  is_secondary_accepted_ = true;
+  secondary_connection_->send_frame(FrameType::kMirrorAck, {});
+  request_acknowledgement();  // Moves the connection to its thread.
+}
+
+Status MirrorReceiver::sequence_append(const MirrorFrame& frame, bool is_secondary) {
+  if (!is_secondary && (!is_secondary_accepted_ || sequencer_.is_next(frame, received_offset_))) {
+    return handle_append(frame);
+  }
+  Status status = sequencer_.push_frame(frame, is_secondary);
+  while (status) {
+    const auto next = sequencer_.pop_next_frame(received_offset_);
+    if (!next) break;
+    status = handle_append(next->view_frame());
+  }
+  return status;
 }
 
 Status MirrorReceiver::handle_start(FrameType type, ByteSpan body) {
@@ -187,6 +242,7 @@ Status MirrorReceiver::apply_received_records(const MirrorAppend& append) {
     }
     if (Status status = replayer_.replay_record(*record); !status) {
       replica_.is_indexed = false;
+      window_->close();
       ring.truncate_suffix(previous);
       // No reply depends on such a record, and it must not stop the replay of a takeover.
       if (record->header.epoch == start_.epoch() && record->end > append.committed) {
@@ -197,10 +253,11 @@ Status MirrorReceiver::apply_received_records(const MirrorAppend& append) {
   }
 }
 
-Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
+Status MirrorReceiver::handle_append(MirrorFrame frame) {
   JournalRing& ring = replica_.get_ring();
-  const auto append = consume_struct<MirrorAppend>(body);
-  if (Status status = check_append(type, append); !status) return status;
+  const auto append = consume_struct<MirrorAppend>(frame.body);
+  const ByteSpan body = frame.body;
+  if (Status status = check_append(frame.type, append); !status) return status;
   const bool has_checkpoint_ended = append->checkpoint != ring.get_tail();
   if (!replica_.state.release_checkpoint(append->checkpoint)) {
     return make_error(ErrorCode::kProtocolError, "mirrored checkpoint LSN {} ends no generation",
@@ -212,7 +269,8 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
                       body.size(), append->offset, ring.get_offset_limit());
   }
   replica_.committed = std::max(replica_.committed, ring.get_tail());
-  received_offset_ += body.size();
+  received_offset_ += body.size() + frame.stored_size;
+  open_store_window();
   if (Status status = apply_received_records(*append); !status) return status;
 
   if (append->committed > replica_.committed && ring.contains(append->committed)) {
@@ -224,6 +282,12 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   check_id_ = append->check_id;
   request_acknowledgement();
   return {};
+}
+
+// Not while a fallback relies on the records after the head, of which stop_receiving() erases one.
+void MirrorReceiver::open_store_window() {
+  if (replica_.journal.get_retained_journal_id() != 0) return;
+  window_->open(received_offset_, replica_.get_ring().get_offset_limit());
 }
 
 void MirrorReceiver::request_acknowledgement() {
@@ -263,6 +327,9 @@ void MirrorReceiver::send_acknowledgement() {
   if (batch_size > 0) node_.log_threads.record_received_batch(batch_size);
   if (received_offset_ > start_.start().offset()) {
     connection_.move_to_thread(node_.log_threads.find_receiving_thread());
+  }
+  if (secondary_connection_ && is_secondary_accepted_) {
+    secondary_connection_->move_to_thread(node_.log_threads.find_secondary_mirror_thread());
   }
 }
 

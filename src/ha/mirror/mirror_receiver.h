@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ha/mirror/append_sequencer.h"
 #include "ha/mirror/journal_repairer.h"
 #include "ha/mirror/mirror_connection.h"
 #include "ha/mirror/mirror_protocol.h"
@@ -30,6 +31,8 @@ class MirrorReceiver {
   // A large checkpoint is loaded in the background, where a failure closes the connection.
   Status accept(const proto::MailboxRecord& record);
   void refuse(const Error& error);
+  // Closes connection unless this receiver is accepted and has no secondary connection yet.
+  void add_secondary_connection(std::unique_ptr<Connection> connection);
 
  private:
   Task<Status> load_checkpoint();
@@ -37,11 +40,16 @@ class MirrorReceiver {
   void report_metadata_progress();
   void start_receiving();
   void stop_receiving();
-  void handle_frame(FrameType type, ByteSpan body);
+  void handle_frame(const MirrorFrame& frame);
+  void handle_secondary_frame(const MirrorFrame& frame);
+  void accept_secondary_connection(const MirrorFrame& frame);
+  // Also handles the appends that have waited for this one.
+  Status sequence_append(const MirrorFrame& frame, bool is_secondary);
   Status handle_start(FrameType type, ByteSpan body);
-  Status handle_append(FrameType type, ByteSpan body);
+  Status handle_append(MirrorFrame frame);
   Status check_append(FrameType type, const std::optional<MirrorAppend>& append) const;
   Status apply_received_records(const MirrorAppend& append);
+  void open_store_window();
   void measure_checkpoint(bool has_ended);
   void request_acknowledgement();
   void send_acknowledgement();
@@ -51,6 +59,10 @@ class MirrorReceiver {
   RecordReplayer replayer_;
   std::optional<JournalRepairer> repairer_;  // While the connection is accepted and open.
   MirrorConnection connection_;
+  std::optional<MirrorConnection> secondary_connection_;
+  bool is_secondary_accepted_ = false;  // Stays set after that connection has closed.
+  AppendSequencer sequencer_;
+  std::shared_ptr<RingStoreWindow> window_;  // While the connection is accepted and open.
   Callback<> on_change_;
   std::unique_ptr<Timer> acknowledgement_timer_;
   proto::MirrorStart start_;

@@ -15,32 +15,93 @@ constexpr uint64_t kWindowDecayDivisor = 16;  // Per tick.
 
 }  // namespace
 
-MirrorSender::MirrorSender(Runtime& runtime, JournalRing& ring,
-                           std::unique_ptr<Connection> connection, proto::MirrorStart start,
+MirrorSender::MirrorSender(Runtime& runtime, JournalRing& ring, const LogThreads& threads,
+                           Connector connect, proto::MirrorStart start,
                            std::vector<SharedBytes> checkpoint_metadata, Callback<> on_change)
-    : ring_(ring),
+    : runtime_(runtime),
+      ring_(ring),
+      threads_(threads),
+      connect_(std::move(connect)),
       on_change_(std::move(on_change)),
       unsent_metadata_(std::move(checkpoint_metadata)),
       start_offset_(start.start().offset()),
       retained_end_offset_(ring.get_head().offset),
       sent_offset_(start_offset_),
+      announced_offset_(start_offset_),
       acknowledged_offset_(start_offset_),
       tick_offset_(start_offset_) {
   connection_.emplace(
-      runtime, ring, std::move(connection),
-      ConnectionCallbacks{
-          .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+      runtime, ring, connect_(Service::kMirror),
+      MirrorConnection::Callbacks{
+          .on_frame = [this](const MirrorFrame& frame) { handle_frame(frame.type, frame.body); },
           .on_close = [this](const Error& error) { fail(error); },
           .on_drain = [this] { send_backlog(); },
       });
+  secondary_start_.set_epoch(start.epoch());
+  secondary_start_.set_journal_id(start.journal_id());
+  if (!supports_feature(start, Feature::kSecondaryMirror) ||
+      threads.find_secondary_mirror_thread() == nullptr) {
+    secondary_state_ = SecondaryState::kUnavailable;
+  }
   start.set_remaining_metadata_size(get_total_size(unsent_metadata_));
   connection_->find_local_connection()->send_message(FrameType::kMirrorStart, start);
   std::ranges::reverse(unsent_metadata_);
   send_metadata();
 }
 
-void MirrorSender::select_thread(WorkerLoop* thread) {
-  if (is_accepted_ && unsent_metadata_.empty() && !failure_) connection_->move_to_thread(thread);
+void MirrorSender::select_threads() {
+  if (!is_accepted_ || !unsent_metadata_.empty() || failure_) return;
+  connection_->move_to_thread(threads_.is_active() ? threads_.find_mirror_thread() : nullptr);
+  if (secondary_state_ == SecondaryState::kAbsent && is_primary_behind()) connect_secondary();
+  if (secondary_state_ == SecondaryState::kAccepted) {
+    secondary_connection_->move_to_thread(threads_.find_secondary_mirror_thread());
+    secondary_state_ = SecondaryState::kUsable;
+  }
+}
+
+void MirrorSender::connect_secondary() {
+  secondary_state_ = SecondaryState::kConnecting;
+  const auto handle_acceptance = [this](const MirrorFrame& frame) {
+    if (frame.type == FrameType::kMirrorAck && secondary_state_ == SecondaryState::kConnecting) {
+      secondary_state_ = SecondaryState::kAccepted;
+    } else {
+      fail(make_malformed_frame_error(frame.type));
+    }
+  };
+  secondary_connection_.emplace(
+      runtime_, ring_, connect_(Service::kSecondaryMirror),
+      MirrorConnection::Callbacks{
+          .on_frame = handle_acceptance,
+          .on_close = [this](const Error& error) { handle_secondary_close(error); },
+          .on_drain = [this] { send_backlog(); }});
+  secondary_connection_->find_local_connection()->send_message(FrameType::kMirrorStart,
+                                                               secondary_start_);
+}
+
+void MirrorSender::handle_secondary_close(const Error& error) {
+  if (secondary_state_ == SecondaryState::kUsable) {
+    fail(error);
+    return;
+  }
+  secondary_state_ = SecondaryState::kUnavailable;
+  secondary_connection_.reset();
+}
+
+bool MirrorSender::is_primary_behind() const {
+  return connection_->find_local_connection() == nullptr &&
+         connection_->get_queued_bytes() >= threads_.get_secondary_mirror_threshold();
+}
+
+MirrorConnection* MirrorSender::select_connection() {
+  MirrorConnection* connection = &*connection_;
+  if (secondary_state_ == SecondaryState::kUsable) {
+    if (sent_offset_ - acknowledged_offset_ >= kMaxUnacknowledgedMirrorBytes) return nullptr;
+    if (is_primary_behind() &&
+        secondary_connection_->get_queued_bytes() < connection_->get_queued_bytes()) {
+      connection = &*secondary_connection_;
+    }
+  }
+  return connection->get_queued_bytes() < window_size_ ? connection : nullptr;
 }
 
 void MirrorSender::send_records(uint64_t check_id, const JournalPosition& committed) {
@@ -48,7 +109,7 @@ void MirrorSender::send_records(uint64_t check_id, const JournalPosition& commit
   check_id_ = check_id;
   committed_ = committed;
   send_backlog();
-  if (sent_check_id_ != check_id_) send_append({});
+  if (sent_check_id_ != check_id_) send_append(*connection_, {});
 }
 
 void MirrorSender::handle_tick(Duration heartbeat_interval, Duration timeout) {
@@ -67,7 +128,7 @@ void MirrorSender::handle_tick(Duration heartbeat_interval, Duration timeout) {
     fail({.code = ErrorCode::kTimeout,
           .message = "no acknowledgement within detection.peer_timeout"});
   } else {
-    send_append({});
+    send_append(*connection_, {});
   }
 }
 
@@ -75,6 +136,7 @@ void MirrorSender::fail(const Error& error) {
   if (failure_) return;
   failure_ = error;
   connection_.reset();
+  secondary_connection_.reset();
   on_change_();
 }
 
@@ -93,7 +155,9 @@ void MirrorSender::send_backlog() {
   send_metadata();
   if (!unsent_metadata_.empty()) return;
   const uint64_t end_offset = ring_.get_stable_offset();
-  while (sent_offset_ < end_offset && connection_->get_queued_bytes() < window_size_) {
+  while (sent_offset_ < end_offset) {
+    MirrorConnection* connection = select_connection();
+    if (connection == nullptr) break;
     PAIRSTORE_CHECK(sent_offset_ >= ring_.get_tail().offset);
     const ByteSpan bytes = ring_.get_contiguous_bytes(
         sent_offset_, std::min(end_offset, sent_offset_ + kMaxAppendSize));
@@ -105,19 +169,25 @@ void MirrorSender::send_backlog() {
           {.code = ErrorCode::kCorruption, .message = "the owner's journal awaits a repair"});
       return;
     }
-    send_append(bytes);
+    send_append(*connection, bytes);
   }
+  if (announced_offset_ < sent_offset_) send_append(*connection_, {});
 }
 
-void MirrorSender::send_append(ByteSpan bytes) {
+void MirrorSender::send_append(MirrorConnection& connection, ByteSpan bytes) {
   if (!unsent_metadata_.empty()) return;
   const MirrorAppend append{.offset = sent_offset_,
                             .check_id = check_id_,
                             .committed = committed_,
                             .checkpoint = ring_.get_tail()};
-  connection_->send_append(append, bytes);
+  connection.send_append(append, bytes);
   sent_offset_ += bytes.size();
   sent_check_id_ = check_id_;
+  if (&connection == &*connection_) {
+    announced_offset_ = sent_offset_;
+  } else {
+    record_probe("mirror.sent_on_secondary");
+  }
 }
 
 void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
@@ -144,6 +214,7 @@ void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
   acknowledged_offset_ = ack->head_offset;
   confirmed_check_id_ = ack->check_id;
   local_log_ = consume_struct<LocalLogAck>(body).value_or(LocalLogAck());
+  if (secondary_state_ == SecondaryState::kUsable) send_backlog();
   on_change_();
 }
 

@@ -76,7 +76,8 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
     backlog_limiter_.emplace(
         node_, mailbox_.get_reservation(), disk_log_,
         BacklogLimiter::Callbacks{.request_checkpoint = [this] { callbacks_.request_checkpoint(); },
-                                  .on_journal_space = [this] { callbacks_.on_journal_space(); }});
+                                  .on_journal_space = [this] { callbacks_.on_journal_space(); },
+                                  .is_mirror_in_sync = [this] { return is_in_sync(); }});
   }
   flush_timer_->start(Duration::zero());
   absent_log_disks_task_ = record_absent_log_disks();
@@ -401,7 +402,8 @@ void Replicator::connect_mirror(bool is_continuation) {
   std::vector<SharedBytes> metadata;
   if (!is_continuation) metadata = node_.replica.state.list_checkpoint_metadata();
   mirror_ = std::make_unique<MirrorSender>(
-      node_.runtime, ring_, node_.partner.connect_to_partner(Service::kMirror), start,
+      node_.runtime, ring_, node_.log_threads,
+      std::bind_front(&PartnerMonitor::connect_to_partner, &node_.partner), start,
       std::move(metadata), [this] { handle_mirror_change(); });
 }
 
@@ -485,7 +487,7 @@ void Replicator::select_threads() {
   const JournalPosition& committed = get_committed_position();
   threads.record_backlog(ring_.get_head().offset - committed.offset,
                          ring_.get_head().lsn - committed.lsn);
-  if (mirror_) mirror_->select_thread(threads.is_active() ? threads.find_mirror_thread() : nullptr);
+  if (mirror_) mirror_->select_threads();
 }
 
 uint64_t Replicator::get_commit_limit() const {

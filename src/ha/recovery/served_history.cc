@@ -92,7 +92,13 @@ void append_served_epoch(const proto::MailboxRecord& adopted, const NewOwner& ow
     epochs.rbegin()->set_are_logged_records_adopted(is_same_owner || !owner.committed);
     // A takeover can also adopt uncommitted records that the previous one did not find.
     for (proto::ServedEpoch& served : epochs) {
-      if (served.epoch() >= adopted.checkpoint().epoch()) set_epoch_end(owner.epoch_ends, served);
+      if (served.epoch() < adopted.checkpoint().epoch()) continue;
+      const Lsn previous_last_lsn = served.last_lsn();
+      set_epoch_end(owner.epoch_ends, served);
+      // The former owner keeps records that it has inherited, and that were never mirrored.
+      if (!is_same_owner && served.last_lsn() < previous_last_lsn) {
+        served.set_are_mirrored_records_committed(false);
+      }
     }
     record_adopted_attendance(adopted, owner, record);
   }

@@ -33,16 +33,20 @@ Status check_probes(const PoolView& view, size_t /*restarting_index*/) {
   return {};
 }
 
-// Refuses changes of the cluster file that would stop a controller or fail the writes of hosts.
-Status check_configuration_change(const PoolView& view, size_t restarting_index) {
+// A restart alone would not apply another size.
+Status check_journal_size(const PoolView& view, size_t restarting_index) {
   const std::string journal_size = format_size(view.pool.get_pair().journal_size_bytes);
   const std::string running_size =
       find_running_value(view, restarting_index, "journal_size").value_or(journal_size);
-  if (running_size != journal_size) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "journal_size cannot change from {} to {}; restore it in the cluster file",
-                      running_size, journal_size);
-  }
+  if (running_size == journal_size) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a restart cannot change journal_size from {} to {}; restore it in the cluster "
+                    "file, or run `pairstore pair resize-journal {}`",
+                    running_size, journal_size, view.pool.get_pair().name);
+}
+
+// Refuses changes of the cluster file that would stop a controller or fail the writes of hosts.
+Status check_configuration_change(const PoolView& view, size_t /*restarting_index*/) {
   const proto::PoolStatus& status = view.get_best_reply();
   const uint64_t capacity = view.pool.get_pool().capacity_bytes;
   const uint64_t required_bytes = status.used_bytes() + status.space().reserved_bytes();
@@ -82,10 +86,11 @@ class ControllerRestart {
   ControllerRestart(Runtime& runtime, ControllerLocator controller, const MoveOptions& options)
       : runtime_(runtime), controller_(std::move(controller)), options_(options) {}
 
-  Task<Status> run_steps() {
+  Task<Status> run_steps(bool may_change_journal_size) {
     const PairConfig& pair = controller_.pair_pools.front().get_pair();
     const std::string& name = pair.controllers[controller_.controller_index].name;
     Status status = co_await wait_until_redundant(Duration::zero());
+    if (status && !may_change_journal_size) status = co_await check_pools(&check_journal_size);
     if (status) status = co_await check_pools(&check_configuration_change);
     if (status) status = co_await wait_for_host_paths();
     if (status) {
@@ -238,7 +243,7 @@ class ClusterRestart {
     for (size_t index = 0; index < kControllerCount; ++index) {
       const std::string& name = pools.front().get_pair().controllers[index].name;
       ControllerRestart restart(runtime_, {pools, index}, options_);
-      const Status status = co_await restart.run_steps();
+      const Status status = co_await restart.run_steps(plan_.may_change_journal_size);
       if (!status) co_return make_stop_error(name, status.error());
       if (restart.is_earlier_release()) outdated_controller_names_.push_back(name);
     }
@@ -303,8 +308,12 @@ class ClusterRestart {
     messages.reserve(errors_.size());
     for (const auto& [index, error] : errors_) messages.push_back(error.message);
     const auto& [first_index, first_error] = *errors_.begin();
-    return make_error(first_error.code, "{}; repair that, and continue with --from {}",
-                      fmt::join(messages, "; "), plan_.pairs[first_index].front().get_pair().name);
+    const std::string next_step =
+        plan_.may_change_journal_size
+            ? "repeat the command"
+            : "continue with --from " + plan_.pairs[first_index].front().get_pair().name;
+    return make_error(first_error.code, "{}; repair that, and {}", fmt::join(messages, "; "),
+                      next_step);
   }
 
   [[nodiscard]] Status check_releases() const {

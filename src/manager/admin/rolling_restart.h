@@ -8,6 +8,7 @@ struct RestartPlan {
   std::vector<std::vector<PoolLocator>> pairs;  // The pools of each.
   bool includes_managers = false;
   bool includes_shelves_and_watchdogs = false;
+  bool may_change_journal_size = false;
   size_t max_concurrent_pair_count = 1;
 };
 

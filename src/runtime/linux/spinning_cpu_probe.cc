@@ -1,6 +1,9 @@
 #include "runtime/linux/spinning_cpu_probe.h"
 
+#include <array>
 #include <ctime>
+#include <fstream>
+#include <string>
 
 namespace pairstore {
 namespace {
@@ -15,6 +18,19 @@ Duration read_cpu_clock(clockid_t clock_id) {
 
 Duration SpinningCpuProbe::get_process_time() const {
   return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
+}
+
+MachineCpuTicks SpinningCpuProbe::read_machine_ticks() const {
+  // The columns of the first line in proc_stat(5).
+  enum Column : uint8_t { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kCount };
+  std::array<uint64_t, kCount> ticks{};
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  for (uint64_t& count : ticks) file >> count;
+  return {
+      .busy_count = ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq],
+      .stolen_count = ticks[kSteal]};
 }
 
 void SpinningCpuProbe::start_threads(size_t thread_count, Duration duration) {

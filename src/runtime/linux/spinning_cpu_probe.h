@@ -13,6 +13,7 @@ class SpinningCpuProbe final : public CpuProbe {
  public:
   [[nodiscard]] uint32_t get_core_count() const override { return count_available_cores(); }
   [[nodiscard]] Duration get_process_time() const override;
+  [[nodiscard]] MachineCpuTicks read_machine_ticks() const override;
   void start_threads(size_t thread_count, Duration duration) override;
   std::optional<Duration> try_join_threads() override;
 

@@ -75,8 +75,8 @@ TEST_F(MailboxQuorumTest, ErasedPoolIsNotCreatedAgain) {
   EXPECT_FALSE(find_quorum({empty, empty, make_state({1, 5})}));
 }
 
-TEST_F(MailboxQuorumTest, RefusesAChangedJournalSize) {
-  cluster.pairs[0].journal_size_bytes *= 2;
+TEST_F(MailboxQuorumTest, RefusesAChangedHomeOwner) {
+  cluster.pairs[0].controllers[0].name = "c";
   EXPECT_THAT(find_quorum({make_state({1, 1}), make_state({1, 1})}).error().message,
               testing::HasSubstr("restore the cluster file"));
 }

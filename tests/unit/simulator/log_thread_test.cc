@@ -11,15 +11,16 @@ namespace pairstore::simulation {
 namespace {
 
 constexpr uint32_t kLogThreadCoreCount = 8;
+constexpr uint32_t kSecondaryMirrorCoreCount = 12;
 constexpr size_t kThreadedWriteSize = 64 * kKiB;
 
-enum class LogThreadRole : uint8_t { kLogs, kMirror };
+enum class LogThreadRole : uint8_t { kLogs, kMirror, kSecondaryMirror };
 
 // The log threads start after the store's worker, the front ends, the acceptor and the encoders.
 void stall_log_thread(SimulatedCluster& cluster, size_t controller_index, LogThreadRole role,
-                      Duration duration) {
-  const ThreadPlan plan = plan_threads(cluster.get_pool(), kLogThreadCoreCount);
-  ASSERT_EQ(plan.log_count, 2);
+                      Duration duration, uint32_t core_count = kLogThreadCoreCount) {
+  const ThreadPlan plan = plan_threads(cluster.get_pool(), core_count);
+  ASSERT_EQ(plan.log_count, core_count == kLogThreadCoreCount ? 2 : 3);
   cluster.get_controller(controller_index)
       .get_process()
       .stall_worker(2 + plan.reader_count + plan.encoder_count + std::to_underlying(role),
@@ -28,8 +29,9 @@ void stall_log_thread(SimulatedCluster& cluster, size_t controller_index, LogThr
 
 class ThreadedLogPair {
  public:
-  explicit ThreadedLogPair(LogLocation location, uint64_t journal_size_bytes = 0)
-      : cluster(make_options(location, journal_size_bytes)) {
+  explicit ThreadedLogPair(LogLocation location, uint64_t journal_size_bytes = 0,
+                           uint32_t core_count = kLogThreadCoreCount)
+      : cluster(make_options(location, journal_size_bytes, core_count)) {
     EXPECT_TRUE(cluster.poll_until([&] {
       return cluster.check_health() &&
              has_local_logs(read_newest_record(cluster)) == (location == LogLocation::kControllers);
@@ -41,8 +43,9 @@ class ThreadedLogPair {
   }
 
   // A journal_size_bytes of 0 selects the simulator's default.
-  static ClusterOptions make_options(LogLocation location, uint64_t journal_size_bytes) {
-    ClusterOptions options{.core_count = kLogThreadCoreCount};
+  static ClusterOptions make_options(LogLocation location, uint64_t journal_size_bytes,
+                                     uint32_t core_count) {
+    ClusterOptions options{.core_count = core_count};
     if (journal_size_bytes != 0) options.config.pairs[0].journal_size_bytes = journal_size_bytes;
     options.config.settings.checkpoint.interval = std::chrono::hours(1);
     options.config.settings.giveback.automatic = false;
@@ -237,6 +240,85 @@ TEST_F(ReceivingThreadTest, FramesThatTheThreadReceivesAfterATakeoverAreDropped)
   cluster.get_controller(0).kill();
   EXPECT_TRUE(world.run_task(std::move(write)));
   world.run_for(1s);
+  EXPECT_TRUE(is_data_correct());
+}
+
+TEST_F(ReceivingThreadTest, TheThreadStoresLargeAppendsInTheRing) {
+  ASSERT_TRUE(write_data());
+  EXPECT_GT(count_probe("log_thread.stored_append"), 0);
+  EXPECT_TRUE(read_ring(0) == read_ring(1));
+  cluster.get_controller(0).power_off();
+  EXPECT_TRUE(is_data_correct());
+}
+
+class SecondaryMirrorTest : public testing::Test, public ThreadedLogPair {
+ public:
+  SecondaryMirrorTest() : ThreadedLogPair(LogLocation::kControllers, 0, kSecondaryMirrorCoreCount) {
+    // The first backlog opens the connection.
+    for (size_t round = 0; round < 2; ++round) {
+      start_backlog();
+      finish_writes();
+    }
+    EXPECT_GT(count_probe("mirror.sent_on_secondary"), 0);
+    data.clear();
+  }
+
+  // Of the owner.
+  void stall_thread(LogThreadRole role, Duration duration) {
+    stall_log_thread(cluster, 0, role, duration, kSecondaryMirrorCoreCount);
+  }
+
+  // The owner's mirror thread is stalled for 10 ms more after the return.
+  void start_backlog() {
+    EXPECT_TRUE(write_data());
+    stall_thread(LogThreadRole::kMirror, 20ms);
+    for (size_t index = 0; index < 5; ++index) {
+      writes.push_back(start_write());
+      world.run_for(2ms);
+    }
+  }
+
+  void finish_writes() {
+    for (Task<Status>& write : std::exchange(writes, {})) {
+      EXPECT_TRUE(world.run_task(std::move(write)));
+    }
+  }
+
+  std::vector<Task<Status>> writes;
+};
+
+TEST_F(SecondaryMirrorTest, ACommitWaitsForItsStalledThread) {
+  stall_thread(LogThreadRole::kSecondaryMirror, 60ms);
+  start_backlog();
+  world.run_for(30ms);
+  EXPECT_FALSE(writes.front().is_running());
+  EXPECT_TRUE(writes.back().is_running());
+  finish_writes();
+  EXPECT_EQ(count_probe("mirror.lost"), 0);
+  EXPECT_TRUE(read_ring(0) == read_ring(1));
+  cluster.get_controller(0).power_off();
+  EXPECT_TRUE(is_data_correct());
+}
+
+TEST_F(SecondaryMirrorTest, AHungThreadCostsOnlyTheMirror) {
+  stall_thread(LogThreadRole::kSecondaryMirror, std::chrono::hours(1));
+  start_backlog();
+  finish_writes();
+  EXPECT_EQ(count_probe("mirror.lost"), 1);
+  stall_thread(LogThreadRole::kSecondaryMirror, 0s);
+  ASSERT_TRUE(cluster.poll_until([this] { return cluster.check_health().has_value(); }));
+  cluster.get_controller(0).power_off();
+  EXPECT_TRUE(is_data_correct());
+}
+
+TEST_F(SecondaryMirrorTest, ATakeoverDiscardsAppendsThatHaveOvertakenLostOnes) {
+  start_backlog();
+  cluster.get_controller(0).kill();
+  finish_writes();
+  EXPECT_EQ(count_probe("mirror.stored_appends_discarded"), 1);
+  EXPECT_TRUE(is_data_correct());
+  cut_site_power();
+  restore_site_power();
   EXPECT_TRUE(is_data_correct());
 }
 

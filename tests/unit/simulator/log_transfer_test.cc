@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
+#include "ha/ownership_record.h"
 #include "shelf/server/shelf_disk.h"
 #include "simulation/simulator/stored_records.h"
 #include "unit/simulator/scenario.h"
@@ -519,6 +520,49 @@ TEST(BacklogLimitTest, ASurvivorOnFastShelvesIsNotSlowed) {
   EXPECT_GT(get_test_hooks().probe_counts["backlog.read_rate_measured"], 0);
   EXPECT_EQ(get_test_hooks().probe_counts["write.paced"], 0);
   EXPECT_EQ(get_test_hooks().probe_counts["write.journal_full"], 0);
+}
+
+// A read of 64 KiB shows only the latency.
+TEST(BacklogLimitTest, ASurvivorOnFastShelvesBehindAQueueIsNotSlowed) {
+  FilledPair pair;
+  pair.partner.power_off();
+  pair.set_device_rate(200 * kMiB);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index)
+    pair.get_conditions(index).latency = {110ms, 110ms};
+  pair.write_bytes(6 * kMiB);
+  EXPECT_GT(get_test_hooks().probe_counts["backlog.read_rate_measured"], 0);
+  EXPECT_EQ(get_test_hooks().probe_counts["write.paced"], 0);
+  EXPECT_EQ(get_test_hooks().probe_counts["write.journal_full"], 0);
+}
+
+// With local logs, the disk log's write rate is 0.
+TEST(BacklogLimitTest, WritesThatWaitForTheMirrorAreNoBacklog) {
+  ClusterOptions options{.config = make_cluster_config(2 * kTransferJournalSize)};
+  options.config.pairs[0].journal_size_bytes = kTransferJournalSize;
+  options.config.settings.journal = {};
+  SimulatedCluster cluster(options);
+  World& world = cluster.get_world();
+  ASSERT_TRUE(cluster.poll_until(
+      [&] { return cluster.check_health() && has_local_logs(read_newest_record(cluster)); }));
+  PoolClient& client = cluster.add_client("host");
+  const VolumeId volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+  world.get_network()
+      .get_conditions(cluster.get_controller(0).get_machine(),
+                      cluster.get_controller(1).get_machine(), NetworkPlane::kPairLink)
+      .bytes_per_second = 20 * kMiB;
+  get_test_hooks().probe_counts.clear();
+  const Bytes data(kTransferWriteSize, std::byte{1});
+  const auto write_repeatedly = [&]() -> Task<> {
+    while (true) {
+      const Status status = co_await write_volume(client, volume_id, 0, data);
+      EXPECT_TRUE(status);
+    }
+  };
+  std::vector<Task<>> writers;
+  while (writers.size() < 16) writers.push_back(write_repeatedly());
+  world.run_for(3s);
+  EXPECT_TRUE(is_in_sync(read_newest_record(cluster)));
+  EXPECT_EQ(get_test_hooks().probe_counts["backlog.read_rate_measured"], 0);
 }
 
 TEST(BacklogLimitTest, AMirroredPoolUsesItsWholeJournalOnSlowShelves) {

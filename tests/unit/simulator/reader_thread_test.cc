@@ -89,6 +89,16 @@ TEST_F(ReaderThreadTest, ReadsNeedNeitherTheWorkerNorItsNewPagesFromDisk) {
   EXPECT_EQ(get_probe_count("store.page_read"), 0);
 }
 
+TEST_F(ReaderThreadTest, ANewOwnerLoadsTheBlockMapBeforeAnyRead) {
+  cluster.get_controller(0).kill();
+  ASSERT_TRUE(cluster.poll_until([this] { return cluster.find_owner() == 1; }));
+  world.run_for(100ms);
+  EXPECT_GT(get_probe_count("store.page_prefetched"), 0);
+  const uint64_t read_count = get_probe_count("store.page_read");
+  EXPECT_TRUE(is_data_correct());
+  EXPECT_EQ(get_probe_count("store.page_read"), read_count);
+}
+
 TEST_F(ReaderThreadTest, SectorsOfTheJournalAndTheStoreAreDecryptedTogether) {
   owner.stall_worker(kWorkerIndex, std::chrono::hours(1));
   overwrite_range(kSectorSize, 2 * kSectorSize);

@@ -314,9 +314,9 @@ TEST(ScenarioTest, PoolCheckSucceedsAfterATakeoverThatReservedOnlyTheSlowestShel
   EXPECT_THAT(*defects, testing::IsEmpty());
 }
 
-// The owner restarts with unacknowledged records that the partner lacks, and loses its journal
-// before they reach the disk log.
-void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
+// The owner restarts with unacknowledged records that the partner lacks, and is killed before they
+// reach the disk log.
+void kill_owner_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
   scenario.cluster.continue_without_stopped_partners();
   scenario.cluster.set_pair_link_cut(true);
   scenario.run_burst(link_outage);
@@ -335,7 +335,27 @@ void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int r
     scenario.run_until_probe("takeover.record_written");
     scenario.owner.kill();
   }
+}
+
+void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
+  kill_owner_after_restarts(scenario, link_outage, restart_count);
   scenario.erase_journal(0);
+}
+
+TEST(ScenarioTest, UnacknowledgedRecordsOfAReturningOwnerAreNoMissingCommit) {
+  expect_variants_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+    kill_owner_after_restarts(scenario, /*link_outage=*/20ms, /*restart_count=*/0);
+    scenario.owner.start();
+    scenario.run_until_probe("takeover.serving");
+    for (size_t index = 0; index < kQuorumShelfCount; ++index)
+      scenario.cut_path_to_shelf(scenario.owner, index);
+    scenario.world.run_for(1s);
+    scenario.owner.power_off();
+    scenario.partner.start();
+    scenario.world.run_for(5s);
+    ASSERT_TRUE(scenario.world.run_task(scenario.cluster.take_over_from_disk_log(1)));
+    scenario.world.run_for(1s);
+  });
 }
 
 TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGap) {

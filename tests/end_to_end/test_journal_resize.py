@@ -1,0 +1,100 @@
+"""`pair resize-journal`."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness.cluster import CONTROLLERS, STALL_TOLERANT_SETTINGS
+from harness.waiting import wait_until
+from harness.writer import MEBIBYTE, VerifyingWriter
+
+COMMAND = ("pair", "resize-journal", "pair0")
+
+
+@pytest.fixture
+def cluster(unstarted_cluster):
+    return unstarted_cluster.start(pool_size="64M", journal_size="16M",
+                                   settings={**STALL_TOLERANT_SETTINGS, "journal.sync": "true"})
+
+
+@pytest.fixture
+def writers(cluster, start_gateway):
+    """One for each pool, with running load."""
+    volumes = [cluster.create_volume(name, "8M", controller=name) for name in CONTROLLERS]
+    started = [VerifyingWriter(start_gateway(name).connect(name), seed=name) for name in volumes]
+    for writer in started:
+        writer.start_load()
+        writer.wait_for_progress()
+    return started
+
+
+def set_journal_size(cluster, size_mib):
+    cluster.edit_config("^journal_size = .*", f'journal_size = "{size_mib}M"')
+
+
+def check_journal_size(cluster, size_mib):
+    cluster.wait_for_pools(takeover_possible=True,
+                           journal_size_bytes=size_mib * MEBIBYTE // 2 - 4096)
+    for controller in CONTROLLERS:
+        journals = {path.name: path.stat().st_size
+                    for path in (cluster.directory / controller).glob("journal*")}
+        assert journals == {"journal": size_mib * MEBIBYTE}
+
+
+def verify_after_crash(cluster, writers):
+    for writer in writers:
+        writer.wait_for_progress()
+    cluster.run_dev("kill", *CONTROLLERS)
+    cluster.run_dev("start", *CONTROLLERS)
+    for writer in writers:
+        writer.wait_for_progress()
+        writer.verify_contents()
+
+
+def test_journal_grows_and_shrinks_under_load(cluster, writers):
+    for size_mib in (40, 8):
+        set_journal_size(cluster, size_mib)
+        wait_until(lambda: "pair resize-journal" in cluster.run("status").stdout, "status notes it")
+        assert "pair resize-journal" in cluster.run("rolling-restart", expected_status=1).stderr
+        cluster.run(*COMMAND)
+        check_journal_size(cluster, size_mib)
+    print("the longest pauses in seconds:", [writer.longest_pause_seconds for writer in writers])
+    verify_after_crash(cluster, writers)
+
+
+def test_interrupted_resize_is_finished_by_the_command(cluster, writers):
+    set_journal_size(cluster, 24)
+    with subprocess.Popen(cluster.make_command(*COMMAND), stderr=subprocess.PIPE,
+                          text=True) as command:
+        assert any("pausing the hosts" in line for line in command.stderr)
+        # Any number of pools may have been sealed by now.
+        cluster.run_dev("kill", *CONTROLLERS)
+        command.kill()
+    cluster.run_dev("start", *CONTROLLERS)
+    cluster.run(*COMMAND)
+    check_journal_size(cluster, 24)
+    verify_after_crash(cluster, writers)
+
+
+def test_controller_replaces_a_journal_of_the_former_size(cluster, writers, tmp_path):
+    journal_path = cluster.directory / "pair0-b" / "journal"
+    shutil.copy(journal_path, tmp_path / "former-journal")
+    set_journal_size(cluster, 24)
+    cluster.run(*COMMAND)
+    cluster.run("takeover", "pair0-b")
+    cluster.stop_node("pair0-b")
+    shutil.copy(tmp_path / "former-journal", journal_path)
+    cluster.run_dev("start", "pair0-b")
+    wait_until(lambda: journal_path.stat().st_size == 24 * MEBIBYTE, "the journal is replaced")
+    check_journal_size(cluster, 24)
+    verify_after_crash(cluster, writers)
+
+
+def test_resize_is_refused_without_a_new_journal_file(cluster, writers):
+    (cluster.directory / "pair0-b" / "journal.resized" / "obstacle").mkdir(parents=True)
+    set_journal_size(cluster, 24)
+    assert "pair0-b cannot create its new journal" in cluster.run(
+        *COMMAND, expected_status=1).stderr
+    cluster.wait_for_pools(takeover_possible=True, journal_size_bytes=8 * MEBIBYTE - 4096)
+    verify_after_crash(cluster, writers)
