@@ -225,6 +225,15 @@ groups:
         annotations:
           summary: "A snapshot schedule of {{ $labels.pool }} is overdue, or has missed a run."
 
+      - alert: PairstoreBackupFailed
+        expr: >
+          max by (job, pair, pool) (pairstore_pool_backup_failures_total > 0
+            unless pairstore_pool_backup_failures_total
+              == pairstore_pool_backup_failures_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "An incremental backup of {{ $labels.pool }} could not compare its snapshots."
+
       - alert: PairstoreReplicationLate
         expr: max by (job, pair, pool) (pairstore_pool_late_replications) > 0
         for: 1m

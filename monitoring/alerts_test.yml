@@ -406,6 +406,21 @@ tests:
               summary: "A snapshot schedule of p is overdue, or has missed a run."
       - {alertname: PairstoreScheduleMissed, eval_time: 90m, exp_alerts: []}
 
+  - name: an incremental backup fails
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_backup_failures_total{node="a", pool="p"}
+        values: 0x19 3x100
+    alert_rule_test:
+      - {alertname: PairstoreBackupFailed, eval_time: 19m, exp_alerts: []}
+      - alertname: PairstoreBackupFailed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "An incremental backup of p could not compare its snapshots."
+      - {alertname: PairstoreBackupFailed, eval_time: 90m, exp_alerts: []}
+
   - name: data is written without parity
     interval: 1m
     input_series:

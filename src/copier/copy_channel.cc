@@ -1,9 +1,10 @@
 #include "copier/copy_channel.h"
 
+#include "copier/copy_lane.h"
+
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxStreamCount = 16;
 // What a PoolClient sends without a reply.
 constexpr uint64_t kWindowBytesPerStream = 4 * kMiB;
 constexpr size_t kWindowRequestsPerStream = 512;
@@ -11,21 +12,39 @@ constexpr size_t kWindowRequestsPerStream = 512;
 constexpr uint64_t kSourceWindowBytes = 4 * kMiB;
 // The source's hosts wait behind these.
 constexpr size_t kMaxReadCount = 64;
+// A smaller range costs less than its hand-off to another thread.
+constexpr uint64_t kMinLaneRangeBytes = 64 * kKiB;
+// A lane gets a share of the ranges only while the earlier ones have that much in flight.
+constexpr uint64_t kMinBusyLaneBytes = kMiB;
 
 }  // namespace
 
-CopyChannel::CopyChannel(Clock& clock, PoolClient& source, PoolClient& destination,
-                         ClientFactory create_stream)
-    : source_(source),
-      destination_(destination),
-      create_stream_(std::move(create_stream)),
-      stream_limit_(create_stream_ ? kMaxStreamCount : 1),
-      condition_(clock) {
-  if (!create_stream_) streams_.push_back({.client = destination});
+CopyChannel::CopyChannel(Runtime& runtime, PoolClient& source, PoolClient& destination)
+    : runtime_(runtime), source_(source), condition_(runtime) {
+  streams_.push_back({.client = destination});
+}
+
+CopyChannel::CopyChannel(Runtime& runtime, PoolClient& source, const PoolLocator& destination,
+                         size_t stream_limit)
+    : runtime_(runtime),
+      source_(source),
+      destination_pool_(destination),
+      stream_limit_(stream_limit),
+      condition_(runtime) {}
+
+CopyChannel::~CopyChannel() = default;
+
+void CopyChannel::add_lanes(std::span<const std::unique_ptr<WorkerLoop>> threads,
+                            const PoolLocator& source) {
+  for (const std::unique_ptr<WorkerLoop>& thread : threads) {
+    lanes_.push_back(std::make_unique<CopyLane>(*thread, source, destination_pool_,
+                                                divide_rounding_up(stream_limit_, threads.size())));
+  }
 }
 
 bool CopyChannel::has_failed() const {
-  return source_.get_statistics().has_failed || destination_.get_statistics().has_failed ||
+  return source_.get_statistics().has_failed ||
+         std::ranges::any_of(lanes_, &CopyLane::has_failed) ||
          std::ranges::any_of(streams_, [](const DestinationStream& stream) {
            return stream.client.get_statistics().has_failed;
          });
@@ -41,6 +60,14 @@ bool CopyChannel::has_window(size_t request_count, uint64_t buffered_bytes) cons
 
 void CopyChannel::copy_range(VolumeId source_id, VolumeId destination_id, uint64_t offset,
                              uint64_t length, Callback<Status> on_complete) {
+  if (!lanes_.empty() && length >= kMinLaneRangeBytes) {
+    select_lane().copy_range(source_id, destination_id, offset, length,
+                             [this, on_complete = std::move(on_complete)](Status status) mutable {
+                               on_complete(std::move(status));
+                               condition_.notify_all();
+                             });
+    return;
+  }
   auto buffer = std::make_unique<UninitializedBytes>(length);
   const MutableByteSpan data = buffer->get_bytes();
   ++read_count_;
@@ -81,6 +108,13 @@ void CopyChannel::zero_range(VolumeId destination_id, uint64_t offset, uint64_t 
                               });
 }
 
+CopyLane& CopyChannel::select_lane() {
+  for (const std::unique_ptr<CopyLane>& lane : lanes_) {
+    if (lane->get_unanswered_bytes() < kMinBusyLaneBytes) return *lane;
+  }
+  return **std::ranges::min_element(lanes_, {}, &CopyLane::get_unanswered_bytes);
+}
+
 // Filling the streams in order lets consecutive small writes share a system call.
 CopyChannel::DestinationStream& CopyChannel::select_stream() {
   for (DestinationStream& stream : streams_) {
@@ -89,7 +123,8 @@ CopyChannel::DestinationStream& CopyChannel::select_stream() {
   if (streams_.size() == stream_limit_) {
     return *std::ranges::min_element(streams_, {}, &DestinationStream::unanswered_bytes);
   }
-  std::unique_ptr<PoolClient> client = create_stream_();
+  std::unique_ptr<PoolClient> client =
+      create_pool_client(runtime_, destination_pool_, {.is_logging_enabled = false});
   streams_.push_back({.client = *client});
   streams_.back().owned_client = std::move(client);
   return streams_.back();

@@ -8,19 +8,28 @@
 
 namespace pairstore {
 
+class CopyLane;
+
 // The clients with which copies read one pool and write another, and the window that they share.
 // Once it is destroyed, the clients that it was given must be destroyed before the event loop
 // continues.
 class CopyChannel {
  public:
-  using ClientFactory = std::function<std::unique_ptr<PoolClient>()>;
   using BusyToken = std::shared_ptr<std::monostate>;
 
-  // Without create_stream, destination carries the writes. With it, they go through up to 16
-  // further clients, in any order: a TCP connection has about 4 MiB in flight, which is 50 MB/s at
-  // a round trip of 80 ms.
-  CopyChannel(Clock& clock, PoolClient& source, PoolClient& destination,
-              ClientFactory create_stream = nullptr);
+  // A TCP connection has about 4 MiB in flight, which is 50 MB/s at a round trip of 80 ms.
+  static constexpr size_t kMaxStreamCount = 16;
+
+  CopyChannel(Runtime& runtime, PoolClient& source, PoolClient& destination);
+  // The writes go through up to stream_limit clients of the channel, in any order.
+  CopyChannel(Runtime& runtime, PoolClient& source, const PoolLocator& destination,
+              size_t stream_limit);
+  CopyChannel(const CopyChannel&) = delete;
+  CopyChannel& operator=(const CopyChannel&) = delete;
+  ~CopyChannel();
+
+  // From now on, threads copy the large ranges. Requires the second constructor.
+  void add_lanes(std::span<const std::unique_ptr<WorkerLoop>> threads, const PoolLocator& source);
 
   // True if a client has failed permanently.
   [[nodiscard]] bool has_failed() const;
@@ -46,16 +55,18 @@ class CopyChannel {
 
   void write_buffer(VolumeId destination_id, uint64_t offset,
                     std::unique_ptr<UninitializedBytes> buffer, Callback<Status> on_complete);
+  CopyLane& select_lane();
   DestinationStream& select_stream();
 
+  Runtime& runtime_;
   PoolClient& source_;
-  PoolClient& destination_;
-  ClientFactory create_stream_;
-  size_t stream_limit_;
+  PoolLocator destination_pool_;
+  size_t stream_limit_ = 1;
   Condition condition_;
   BusyToken busy_token_ = std::make_shared<std::monostate>();
   size_t read_count_ = 0;
   std::deque<DestinationStream> streams_;
+  std::vector<std::unique_ptr<CopyLane>> lanes_;
 };
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #include "frontend/connection_placer.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -25,6 +26,8 @@ constexpr int64_t kImbalanceDivisor = 4;
 constexpr int64_t kMinLoadPerMove = 512 * kKiB;
 // Per interval and direction, except for the inline connections.
 constexpr size_t kMaxMoveCount = 16;
+// Bulk connections leave threads to the others from about 100 requests of 8 KiB per second.
+constexpr int64_t kMinProtectedLoad = 256 * kKiB;
 
 }  // namespace
 
@@ -48,7 +51,7 @@ ConnectionPlacer::ConnectionPlacer(Clock& clock, std::span<const FrontEndThread>
       active_threads_(threads.size(),
                       is_forced ? threads.size() : divide_rounding_up(threads.size(), 2)),
       connection_counts_(threads.size()),
-      own_loads_(threads.size()),
+      own_loads_{std::vector<int64_t>(threads.size()), std::vector<int64_t>(threads.size())},
       credit_time_(clock.get_time() - kPlacementHoldDuration),
       overload_end_time_(credit_time_),
       tick_timer_(clock.create_timer([this] { handle_tick(); })) {}
@@ -70,8 +73,11 @@ void ConnectionPlacer::update_burst_credit() {
 
 void ConnectionPlacer::handle_tick() {
   update_loads();
+  update_bulk_threads();
   update_locations();
-  for (size_t count = 0; count < kMaxMoveCount && balance_threads();) ++count;
+  for (const bool is_bulk : {false, true}) {
+    for (size_t count = 0; count < kMaxMoveCount && balance_threads(is_bulk);) ++count;
+  }
   placements_.remove_if([](Placement* placement) {
     if (placement->load_ + placement->new_load_ == 0 && !placement->has_moved_for_load_)
       placement->entry_.reset();
@@ -85,19 +91,30 @@ void ConnectionPlacer::update_loads() {
   const TimePoint now = clock_.get_wake_time();
   std::vector<int64_t> changes(threads_.size());
   int64_t new_load = 0;
+  inline_load_ = 0;
+  for (std::vector<int64_t>& loads : own_loads_) std::ranges::fill(loads, 0);
   for (Placement* placement : placements_) {
-    new_load += placement->new_load_;
+    // Between the two shares it keeps its class, so that a mixed connection does not keep moving.
+    const int64_t load_sum = placement->load_ + placement->new_load_;
+    placement->is_bulk_ = 4 * placement->large_load_ > (placement->is_bulk_ ? 2 : 3) * load_sum;
+    if (!placement->is_bulk_) new_load += placement->new_load_;
     if (placement->new_load_ > 0) placement->active_time_ = now;
     placement->total_load_ = placement->load_ == 0 ? placement->new_load_
                                                    : placement->total_load_ + placement->new_load_;
     const int64_t load = (placement->load_ * (kLoadDecayDivisor - 1) / kLoadDecayDivisor) +
                          std::exchange(placement->new_load_, 0);
-    if (placement->location_) changes[*placement->location_] += load - placement->load_;
+    if (placement->location_) {
+      changes[*placement->location_] += load - placement->load_;
+      own_loads_[placement->is_bulk_][*placement->location_] += load;
+    } else {
+      inline_load_ += load;
+    }
     placement->load_ = load;
+    placement->large_load_ = placement->large_load_ * (kLoadDecayDivisor - 1) / kLoadDecayDivisor;
   }
   std::vector<ActiveThreads::ThreadSample> samples;
   for (size_t index = 0; index < threads_.size(); ++index) {
-    const int64_t own_load = own_loads_[index] += changes[index];
+    const int64_t own_load = own_loads_[false][index];
     const int64_t total_load = threads_[index].load += changes[index];
     samples.push_back({.busy_time = threads_[index].loop->get_busy_time(),
                        .own_load = own_load,
@@ -106,12 +123,30 @@ void ConnectionPlacer::update_loads() {
   if (!is_forced_) active_threads_.update_selection(clock_.get_time(), new_load, samples);
 }
 
+// The first thread also reads for the connections on the loop. The last threads come first, because
+// the other pools prefer the first ones too.
+void ConnectionPlacer::update_bulk_threads() {
+  const bool protects_active =
+      std::reduce(own_loads_[false].begin(), own_loads_[false].end()) >= kMinProtectedLoad;
+  const auto is_protected = [&](size_t index) {
+    return (protects_active && active_threads_.contains(index)) ||
+           (index == 0 && inline_load_ >= kMinProtectedLoad);
+  };
+  bulk_threads_.resize(threads_.size());
+  std::iota(bulk_threads_.rbegin(), bulk_threads_.rend(), 0);
+  // Bulk connections get at least a quarter of the threads, or else share all of them.
+  const auto protected_count =
+      static_cast<size_t>(std::ranges::count_if(bulk_threads_, is_protected));
+  if (4 * protected_count <= 3 * threads_.size()) std::erase_if(bulk_threads_, is_protected);
+}
+
 void ConnectionPlacer::update_locations() {
   const TimePoint now = clock_.get_wake_time();
   const bool is_overloaded = is_forced_ || now < overload_end_time_;
   size_t move_count = 0;
   for (Placement* placement : placements_) {
     const Location location = placement->location_;
+    const bool is_bulk = placement->is_bulk_;
     const bool is_active = placement->load_ > 0 && placement->active_time_ == now;
     if (placement->has_moved_for_load_ && now - placement->active_time_ >= kPlacementHoldDuration) {
       if (move_count++ >= kMaxMoveCount) continue;
@@ -122,24 +157,25 @@ void ConnectionPlacer::update_locations() {
         placement->has_moved_for_load_ = false;
       }
     } else if (!location) {
-      if (is_overloaded) move_connection(*placement, find_least_loaded_thread());
-    } else if (is_active && !is_overloaded && inline_count_ < kMaxInlineConnectionCount) {
+      if (is_overloaded || is_bulk) move_connection(*placement, find_least_loaded_thread(is_bulk));
+    } else if (is_active && !is_overloaded && !is_bulk &&
+               inline_count_ < kMaxInlineConnectionCount) {
       move_connection(*placement, std::nullopt);
-    } else if (is_active && !active_threads_.contains(*location) &&
+    } else if (is_active && std::ranges::count(get_thread_indexes(is_bulk), *location) == 0 &&
                placement->total_load_ >= kMinLoadPerMove && move_count++ < kMaxMoveCount) {
-      move_connection(*placement, find_least_loaded_thread());
+      move_connection(*placement, find_least_loaded_thread(is_bulk));
     }
   }
 }
 
 // Moves at most one connection, whose requests wait meanwhile.
-bool ConnectionPlacer::balance_threads() {
+bool ConnectionPlacer::balance_threads(bool is_bulk) {
   // A thread that has only other pools' load has nothing to give.
-  const auto get_load = [this](size_t index) {
-    return own_loads_[index] > 0 ? threads_[index].load.load() : 0;
+  const auto get_load = [&](size_t index) {
+    return own_loads_[is_bulk][index] > 0 ? threads_[index].load.load() : 0;
   };
-  const size_t lightest = find_least_loaded_thread();
-  const size_t heaviest = std::ranges::max(active_threads_.get_indexes(), {}, get_load);
+  const size_t lightest = find_least_loaded_thread(is_bulk);
+  const size_t heaviest = std::ranges::max(get_thread_indexes(is_bulk), {}, get_load);
   const int64_t heaviest_load = threads_[heaviest].load;
   const int64_t difference = heaviest_load - threads_[lightest].load;
   if (heaviest == lightest || difference <= heaviest_load / kImbalanceDivisor) return false;
@@ -148,16 +184,16 @@ bool ConnectionPlacer::balance_threads() {
   int64_t best_gain = difference / (2 * std::max(kImbalanceDivisor, connection_counts_[heaviest]));
   for (Placement* placement : placements_) {
     const int64_t gain = std::min(placement->load_, difference - placement->load_);
-    if (placement->location_ != heaviest || gain <= best_gain) continue;
+    if (placement->location_ != heaviest || placement->is_bulk_ != is_bulk || gain <= best_gain)
+      continue;
     best_placement = placement;
     best_gain = gain;
   }
   return best_placement != nullptr && move_connection(*best_placement, lightest);
 }
 
-// Of the active ones.
-size_t ConnectionPlacer::find_least_loaded_thread() const {
-  return std::ranges::min(active_threads_.get_indexes(), {}, [this](size_t index) {
+size_t ConnectionPlacer::find_least_loaded_thread(bool is_bulk) const {
+  return std::ranges::min(get_thread_indexes(is_bulk), {}, [this](size_t index) {
     return std::pair(threads_[index].load.load(), connection_counts_[index]);
   });
 }
@@ -185,7 +221,7 @@ void ConnectionPlacer::add_to_location(const Placement& placement, int sign) {
     return;
   }
   connection_counts_[*placement.location_] += sign;
-  own_loads_[*placement.location_] += sign * placement.load_;
+  own_loads_[placement.is_bulk_][*placement.location_] += sign * placement.load_;
   threads_[*placement.location_].load += sign * placement.load_;
 }
 

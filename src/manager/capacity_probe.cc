@@ -131,6 +131,14 @@ Status purge_probe_volume(Manager& manager, const std::string& name) {
   return forward_error(response);
 }
 
+// Keeps the key if a later measurement has replaced its value.
+Status release_probe_volume(Manager& manager, const std::string& key, const std::string& name) {
+  if (Status status = purge_probe_volume(manager, name); !status) return status;
+  const Result<bool> is_committed = manager.store->commit_transaction(
+      {.expected_values = {{key, name}}, .writes = {{key, std::nullopt}}});
+  return is_committed ? Status() : forward_error(is_committed);
+}
+
 Result<ProbeVolume> create_probe_volume(Manager& manager, const PoolView& view,
                                         const std::string& name) {
   const std::string& pool_name = view.pool.get_pool().name;
@@ -189,12 +197,26 @@ Result<double> measure_capacity(Manager& manager, const std::string& controller_
   const Result<double> capacity =
       volume ? saturate_controller(manager, controller_name, *volume, duration)
              : forward_error(volume);
-  status = purge_probe_volume(manager, volume_name);
+  status = release_probe_volume(manager, volume_key, volume_name);
   if (capacity && status) {
     status =
         store_probe_value(manager, kCapacityPrefix + controller_name, fmt::to_string(*capacity));
   }
   return status || !capacity ? capacity : forward_error(status);
+}
+
+Status purge_abandoned_probe_volumes(Manager& manager, StoredValues& previous_names) {
+  Result<StoredValues> names = manager.store->read_prefix(kProbeVolumeKeyPrefix);
+  if (!names) return forward_error(names);
+  Status first_error;
+  for (const auto& [controller_name, name] : *names) {
+    if (previous_names[controller_name].value != name.value) continue;
+    const Status status =
+        release_probe_volume(manager, kProbeVolumeKeyPrefix + controller_name, name.value);
+    if (first_error) first_error = status;
+  }
+  previous_names = std::move(*names);
+  return first_error;
 }
 
 Result<std::map<std::string, double>> read_capacities(KeyValueStore& store) {

@@ -12,6 +12,9 @@ inline constexpr Duration kDefaultProbeDuration = std::chrono::seconds(10);
 Result<double> measure_capacity(Manager& manager, const std::string& controller_name,
                                 Duration duration);
 
+// Purges the temporary volumes that are in previous_names and still recorded, and replaces
+// previous_names. Call at intervals that are much longer than a measurement.
+Status purge_abandoned_probe_volumes(Manager& manager, StoredValues& previous_names);
 // Returns the stored results by controller name.
 Result<std::map<std::string, double>> read_capacities(KeyValueStore& store);
 

@@ -4,6 +4,7 @@
 
 #include "manager/access/revocation_witness.h"
 #include "manager/access/token_hosts.h"
+#include "manager/capacity_probe.h"
 #include "manager/catalog/request_records.h"
 
 namespace pairstore {
@@ -104,6 +105,10 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
   });
   start_job("synchronize the catalog", std::chrono::minutes(1),
             [&manager] { return manager.catalog.synchronize_differing_pools(kPoolTimeout); });
+  start_job("purge the volumes of interrupted measurements", std::chrono::minutes(1),
+            [&manager, names = StoredValues()]() mutable {
+              return purge_abandoned_probe_volumes(manager, names);
+            });
   start_job("store the pending refusals", kShortInterval, [&manager] {
     manager.refusals.flush_refusals();
     return Status();

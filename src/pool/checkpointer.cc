@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "pool/checkpoint_backlog.h"
 #include "pool/journal_reserve.h"
 
 namespace pairstore {
@@ -149,7 +150,8 @@ Task<std::unique_ptr<PreparedCheckpoint>> Checkpointer::prepare_successor(
   auto successor = create_checkpoint(*generation, /*merges_generations=*/true);
   co_await successor->assemble_partial_blocks();
   // A block that cannot be assembled needs its predecessor as a base in the store.
-  if (successor->has_damage()) successor.reset();
+  if (successor->has_damage()) co_return nullptr;
+  if (!is_written) co_await dependencies_.store.compress_ahead(successor->get_batch());
   co_return successor;
 }
 
@@ -177,9 +179,12 @@ Task<> Checkpointer::commit_checkpoint(PreparedCheckpoint& checkpoint, std::stri
   co_await dependencies_.replication.commit_checkpoint(checkpoint.get_end(), std::move(root));
   record_probe("checkpoint.committed");
   dependencies_.store.confirm_checkpoint();
+  const uint64_t backlog_bytes = get_checkpoint_backlog(dependencies_.state);
   PAIRSTORE_CHECK(dependencies_.state.release_checkpoint(checkpoint.get_end()));
   const TimePoint now = dependencies_.clock.get_time();
   dependencies_.last_duration = now - *std::exchange(start_time_, now);
+  dependencies_.writer.record_checkpoint(
+      backlog_bytes - get_checkpoint_backlog(dependencies_.state), *dependencies_.last_duration);
   deallocated_blocks_ = checkpoint.get_deallocated_blocks();
   dependencies_.on_checkpoint();
 }

@@ -1,6 +1,7 @@
 #include "pool/journal_writer.h"
 
 #include "pool/checkpoint_backlog.h"
+#include "pool/checkpoint_priority.h"
 #include "protocol/unknown_fields.h"
 
 namespace pairstore {
@@ -9,6 +10,8 @@ namespace {
 // Small generations free the journal smoothly; each costs a read one more hash lookup.
 constexpr uint64_t kGenerationsPerRing = 16;
 constexpr uint64_t kMaxGenerationSize = 32 * kMiB;
+// For one generation of the normal size. See journal/7003.
+constexpr Duration kMaxFastCheckpointDuration = std::chrono::seconds(2);
 // Bounds the generations that volume operations end early.
 constexpr uint64_t kMaxExtraGenerationCount = 48;
 // For the boundary, lifetime, writer, result and session expiry records that can accompany a
@@ -110,6 +113,12 @@ uint64_t JournalWriter::get_checkpoint_size() const {
   return std::max(generation_size_, get_generation_size(oldest, oldest.end.offset));
 }
 
+void JournalWriter::record_checkpoint(uint64_t size_bytes, Duration duration) {
+  if (size_bytes < generation_size_ / 2) return;  // Its fixed costs hide the disks' rate.
+  are_checkpoints_fast_ = to_seconds(duration) * static_cast<double>(generation_size_) <=
+                          to_seconds(kMaxFastCheckpointDuration) * static_cast<double>(size_bytes);
+}
+
 bool JournalWriter::has_generation_for(const proto::Command& command) const {
   return !needs_boundary(command) ||
          state_.get_generations().size() <
@@ -126,7 +135,14 @@ Status JournalWriter::append_record(RecordHeader header,
   header.epoch = epoch_;
   Status status = state_.apply_record(ring_.append_record(header, fill_payload, sector_checksums));
   if (header.type == RecordType::kCommand) append_command_result(status);
-  const uint64_t size_limit = ring_.is_half_full() ? get_max_generation_size() : generation_size_;
+  if (header.get_payload_size() > CheckpointPriority::kMaxSmallRequestSize) {
+    large_write_bytes_ += header.length;
+  }
+  // A takeover repeats a checkpoint. On slow disks, small writes would wait over 20 s for a large
+  // one. Streams wait for the disks anyway, and need the higher rate.
+  const bool may_grow = are_checkpoints_fast_ || large_write_bytes_ >= generation_size_ / 2;
+  const uint64_t size_limit =
+      may_grow && ring_.is_half_full() ? get_max_generation_size() : generation_size_;
   if (get_generation_size(state_.get_generations().back(), ring_.get_head().offset) >= size_limit) {
     seal_generation();
   }
@@ -185,6 +201,7 @@ void JournalWriter::append_command_result(const Status& result) {
 }
 
 void JournalWriter::seal_generation() {
+  large_write_bytes_ = 0;
   const JournalRecord boundary =
       ring_.append_record({.epoch = epoch_, .type = RecordType::kBoundary});
   PAIRSTORE_CHECK(state_.apply_record(boundary));

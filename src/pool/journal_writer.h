@@ -22,6 +22,8 @@ class JournalWriter {
   [[nodiscard]] uint64_t get_checkpoint_size() const;
   // Under backpressure, larger checkpoints spread their fixed costs over more writes.
   [[nodiscard]] uint64_t get_max_generation_size() const { return 2 * generation_size_; }
+  // size_bytes is the backlog that the checkpoint has removed.
+  void record_checkpoint(uint64_t size_bytes, Duration duration);
   // False if the command would end a generation early, and too many of those await a checkpoint.
   [[nodiscard]] bool has_generation_for(const proto::Command& command) const;
 
@@ -59,6 +61,8 @@ class JournalWriter {
   proto::PoolLifetime lifetime_;
   uint64_t generation_size_;
   Callback<> on_seal_;
+  bool are_checkpoints_fast_ = false;
+  uint64_t large_write_bytes_ = 0;  // In the open generation.
 };
 
 }  // namespace pairstore

@@ -84,6 +84,9 @@ class PoolServer {
   [[nodiscard]] proto::ProtectionStatus describe_protection() const {
     return protection_.describe_protection();
   }
+  [[nodiscard]] const MoveQueryHandler::BackupCounters& get_backup_counters() const {
+    return move_queries_.get_backup_counters();
+  }
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const {
     return read_path_.get_volume_used_bytes(volume_id);
   }

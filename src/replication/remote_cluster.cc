@@ -48,7 +48,7 @@ Result<RemoteReplication> choose_remote_pool(const RemoteAnswers& answers) {
 
 }  // namespace
 
-RemotePool::RemotePool(Runtime& runtime, const PoolLocator& local_pool,
+RemotePool::RemotePool(Runtime& runtime, const SendingPool& local_pool,
                        std::shared_ptr<const ClusterConfig> remote_config,
                        const PoolLocator& remote_pool)
     : runtime_(runtime),
@@ -61,14 +61,14 @@ RemotePool::RemotePool(Runtime& runtime, const PoolLocator& local_pool,
 
 CopyChannel& RemotePool::get_channel() {
   if (channel_) return *channel_;
-  source_ = create_pool_client(runtime_, local_pool_, {.is_logging_enabled = false});
-  return channel_.emplace(runtime_, *source_, *control_, [this] {
-    return create_pool_client(runtime_, remote_pool_, {.is_logging_enabled = false});
-  });
+  source_ = create_pool_client(runtime_, local_pool_.locator, {.is_logging_enabled = false});
+  channel_.emplace(runtime_, *source_, remote_pool_, CopyChannel::kMaxStreamCount);
+  channel_->add_lanes(local_pool_.lane_threads, local_pool_.locator);
+  return *channel_;
 }
 
 bool RemotePool::has_failed() const {
-  return channel_ ? channel_->has_failed() : control_->get_statistics().has_failed;
+  return control_->get_statistics().has_failed || (channel_ && channel_->has_failed());
 }
 
 Task<Result<RemoteReplication>> describe_remote_replication(std::shared_ptr<RemotePool> pool,

@@ -9,13 +9,19 @@ namespace pairstore {
 // Outlasts a takeover. Only commands and queries have a timeout: a copy waits for a slow link.
 inline constexpr Duration kReplicationRequestTimeout = std::chrono::seconds(15);
 
+// The pool whose replications a SenderSet sends, and the threads that copy their large ranges.
+struct SendingPool {
+  PoolLocator locator;
+  std::span<const std::unique_ptr<WorkerLoop>> lane_threads;
+};
+
 // The connections from a local pool to one pool of another cluster, which its replications share.
 //
 // Once the remote pool has lost data, get_control() fails. So no update is committed whose writes
 // that pool has acknowledged and then lost.
 class RemotePool {
  public:
-  RemotePool(Runtime& runtime, const PoolLocator& local_pool,
+  RemotePool(Runtime& runtime, const SendingPool& local_pool,
              std::shared_ptr<const ClusterConfig> remote_config, const PoolLocator& remote_pool);
 
   [[nodiscard]] const std::string& get_name() const { return remote_pool_.get_pool().name; }
@@ -26,7 +32,7 @@ class RemotePool {
 
  private:
   Runtime& runtime_;
-  PoolLocator local_pool_;
+  SendingPool local_pool_;
   std::shared_ptr<const ClusterConfig> remote_config_;
   PoolLocator remote_pool_;
   std::unique_ptr<PoolClient> control_;
@@ -52,7 +58,7 @@ Task<Result<RemoteReplication>> describe_remote_replication(std::shared_ptr<Remo
 // Another cluster, as the senders of one local pool see it.
 class RemoteCluster {
  public:
-  RemoteCluster(Runtime& runtime, const PoolLocator& local_pool, ClusterConfig config)
+  RemoteCluster(Runtime& runtime, const SendingPool& local_pool, ClusterConfig config)
       : runtime_(runtime),
         local_pool_(local_pool),
         config_(std::make_shared<const ClusterConfig>(std::move(config))) {}
@@ -72,7 +78,7 @@ class RemoteCluster {
   std::shared_ptr<RemotePool> open_pool(const PoolLocator& pool);
 
   Runtime& runtime_;
-  PoolLocator local_pool_;
+  SendingPool local_pool_;
   std::shared_ptr<const ClusterConfig> config_;
   std::map<std::string, CachedPool> pools_;  // By name.
 };

@@ -3,11 +3,26 @@
 #include "replication/remote_site.h"
 
 namespace pairstore {
+namespace {
 
-SenderSet::SenderSet(Runtime& runtime, const PoolLocator& pool)
+constexpr size_t kCoresPerLane = 4;
+constexpr size_t kMaxLaneCount = 4;
+
+}  // namespace
+
+SenderSet::SenderSet(Runtime& runtime, const PoolLocator& pool, size_t core_count)
     : runtime_(runtime),
       pool_(pool),
-      cleanup_timer_(runtime, std::chrono::seconds(10), [this] { close_unused_connections(); }) {}
+      cleanup_timer_(runtime, std::chrono::seconds(10), [this] { close_unused_connections(); }) {
+  // One lane would only move the work to another thread.
+  const size_t lane_count = std::min(core_count / kCoresPerLane, kMaxLaneCount);
+  while (lane_count > 1 && lane_threads_.size() < lane_count) {
+    auto thread = runtime.start_worker();
+    if (!thread) break;  // Copies are then slower.
+    (*thread)->set_name("copier");
+    lane_threads_.push_back(std::move(*thread));
+  }
+}
 
 void SenderSet::assign_replications(const SenderAssignments& assignments) {
   std::erase_if(senders_, [&](const auto& entry) { return !assignments.contains(entry.first); });
@@ -49,8 +64,8 @@ Result<std::shared_ptr<RemoteCluster>> SenderSet::open_remote_cluster(
                       "export' there, and 'pairstore remote add {0} --file FILE' here",
                       assignment.remote_name);
   }
-  return remote_clusters_[assignment.remote_record] =
-             std::make_shared<RemoteCluster>(runtime_, pool_, std::move(*config));
+  return remote_clusters_[assignment.remote_record] = std::make_shared<RemoteCluster>(
+             runtime_, SendingPool{pool_, lane_threads_}, std::move(*config));
 }
 
 void SenderSet::close_unused_connections() {

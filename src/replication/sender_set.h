@@ -18,7 +18,8 @@ using SenderAssignments = std::map<std::string, SenderAssignment>;  // By replic
 // The senders of one pool, and the connections that they share.
 class SenderSet {
  public:
-  SenderSet(Runtime& runtime, const PoolLocator& pool);
+  // core_count is that of the controller.
+  SenderSet(Runtime& runtime, const PoolLocator& pool, size_t core_count);
 
   // Starts, restarts and stops senders.
   void assign_replications(const SenderAssignments& assignments);
@@ -36,6 +37,7 @@ class SenderSet {
 
   Runtime& runtime_;
   PoolLocator pool_;
+  std::vector<std::unique_ptr<WorkerLoop>> lane_threads_;
   std::shared_ptr<PoolClient> local_client_;
   std::map<std::string, std::shared_ptr<RemoteCluster>> remote_clusters_;  // By remote_record.
   std::map<std::string, RunningSender> senders_;                           // By name.

@@ -159,6 +159,7 @@ void read_manifest_schedule(TableReader& table, Json& schedule) {
   checked.set_name(schedule.value("name", ""));
   checked.set_interval_seconds(schedule.value("interval_seconds", uint64_t{0}));
   checked.set_keep_count(std::min<uint64_t>(schedule.value("keep", uint64_t{0}), UINT32_MAX));
+  checked.set_lock_seconds(schedule.value("lock_seconds", uint64_t{0}));
   if (const Status status = validate_schedule(checked); !status) {
     table.report_error("name", status.error().message);
   }

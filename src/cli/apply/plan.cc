@@ -339,6 +339,13 @@ class Planner {
                "DELETE", make_resource_path("schedules", name));
     }
     add_step("create schedule " + name, "POST", "/v1/schedules", schedule);
+    if (current.empty()) return;
+    // Only the pool knows its protection.max_lock.
+    Json& former = plan_.steps.back().restoring_body;
+    for (const char* key : {"name", "interval_seconds", "keep", "lock_seconds",
+                            current.at("group").is_null() ? "volumes" : "group"}) {
+      former[key] = current.at(key);
+    }
   }
 
   void plan_deletions(const std::string& collection, const std::string& kind,

@@ -23,6 +23,8 @@ struct PlanStep {
   std::string method;
   std::string path;
   Json body = Json::object();
+  // Unless it is null, the same request with this body restores what the previous step has deleted.
+  Json restoring_body;
 };
 
 struct Plan {

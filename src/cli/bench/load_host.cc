@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kCloseTimeout = std::chrono::seconds(5);
 constexpr double kPreallocatedBacklogSeconds = 0.2;
 
+bool uses_read_buffer(const LoadRequest& request) {
+  return !request.is_write && request.length <= kMaxTransferSize;
+}
+
 }  // namespace
 
 LoadHost::LoadHost(const LoadContext& context, uint32_t index, LoadVolume& volume,
@@ -59,20 +63,17 @@ Task<> LoadHost::allocate_buffers(double rate_share) {
   const double count =
       std::min<double>(workload.queue_depth,
                        workload.requests_per_second * rate_share * kPreallocatedBacklogSeconds);
-  while (unused_buffers_.size() < static_cast<size_t>(count)) {
-    unused_buffers_.emplace_back(workload.block_size);
+  for (size_t index = 0; index < static_cast<size_t>(count * (1 - workload.read_fraction));
+       ++index) {
+    context_.buffers.release_buffer(Bytes(workload.block_size));
   }
   co_return;
 }
 
 void LoadHost::send_request(LoadRequest& request) {
-  if (request.buffer.empty() && !unused_buffers_.empty()) {
-    request.buffer = std::move(unused_buffers_.back());
-    unused_buffers_.pop_back();
-  }
-  if (request.buffer.size() < request.length) request.buffer.resize(request.length);
   request.host_index = index_;
   volume_.verifier->begin_request(request, random_);
+  if (!uses_read_buffer(request)) request.buffer = context_.buffers.acquire_buffer(request.length);
   request.send_time = context_.runtime.get_time();
   const auto on_reply = [this, &request](const Status& status) {
     finish_request(request, status);
@@ -81,7 +82,8 @@ void LoadHost::send_request(LoadRequest& request) {
 
   const VolumeId volume_id = volume_.description.id;
   if (!request.is_write) {
-    client_->read(volume_id, request.offset, request.get_data(), on_reply);
+    Bytes& buffer = uses_read_buffer(request) ? context_.buffers.get_read_buffer() : request.buffer;
+    client_->read(volume_id, request.offset, std::span(buffer).first(request.length), on_reply);
   } else if (request.value == 0) {
     client_->zero(volume_id, request.offset, request.length, on_reply);
   } else {
@@ -93,8 +95,14 @@ void LoadHost::send_request(LoadRequest& request) {
 void LoadHost::finish_request(LoadRequest& request, const Status& status) {
   request.success_time = status ? std::optional(context_.runtime.get_time()) : std::nullopt;
   if (!status) record_error(status.error());
+  if (uses_read_buffer(request)) request.buffer.swap(context_.buffers.get_read_buffer());
   const Status verified = request.is_scan && status ? volume_.verifier->record_kept_data(request)
                                                     : volume_.verifier->end_request(request);
+  if (uses_read_buffer(request)) {
+    request.buffer.swap(context_.buffers.get_read_buffer());
+  } else {
+    context_.buffers.release_buffer(std::move(request.buffer));
+  }
   if (!verified) {
     ++context_.statistics.mismatch_count;
     add_failure_message(verified.error());

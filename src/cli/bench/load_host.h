@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/bench/load_statistics.h"
+#include "cli/bench/request_buffers.h"
 #include "cli/bench/verifier.h"
 #include "cli/bench/workload.h"
 #include "host/client/cluster_client.h"
@@ -26,6 +27,7 @@ struct LoadContext {
   Runtime& runtime;
   const Workload& workload;
   LoadStatistics& statistics;
+  RequestBuffers& buffers;
   // Ends the scan, the prefill and the timed phase on every thread. A failed request sets it.
   std::atomic<bool>& should_stop;
 };
@@ -43,8 +45,8 @@ class LoadHost {
   Task<> prefill_volume() { return sweep_volume(Sweep::kPrefill, volume_.prefill_cursor); }
   Task<> read_back_volume() { return sweep_volume(Sweep::kReadBack, volume_.read_back_cursor); }
 
-  // Writes to the buffers that a backlog of an open loop at rate_share of the workload's rate would
-  // use, so that their page faults do not lengthen it.
+  // Allocates the buffers that the writes in a backlog of an open loop at rate_share of the
+  // workload's rate would use, so that their page faults do not lengthen it.
   Task<> allocate_buffers(double rate_share);
 
   // The caller sets is_write, offset, length and on_complete. Counts errors and mismatches.
@@ -67,7 +69,6 @@ class LoadHost {
   LoadVolume& volume_;
   std::unique_ptr<PoolClient> client_;
   FastRandom random_;
-  std::vector<Bytes> unused_buffers_;
 };
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #include "cli/bench/load_runner.h"
 
 #include <deque>
+#include <latch>
 #include <thread>
 
 #include "cli/bench/history_recorder.h"
@@ -49,6 +50,10 @@ class HostGroup {
   }
 
   void run_phases(const std::function<void(LoadPhase)>& on_phase) {
+    // The threads last for all phases, because a new one starts with an empty heap and on any CPU.
+    std::vector<std::jthread> threads;
+    threads.reserve(workers_.size());
+    for (Worker& worker : workers_) threads.emplace_back([&worker] { worker.runtime->run(); });
     run_on_every_host(&LoadHost::open_session);
     if (workload_.keeps_data) {
       on_phase(LoadPhase::kScan);
@@ -72,6 +77,8 @@ class HostGroup {
       run_on_every_host(&LoadHost::read_back_volume);
     }
     run_on_every_host(&LoadHost::close_session);
+    for (const Worker& worker : workers_) worker.runtime->stop();
+    threads.clear();
     report_.statistics.volumes.resize(volumes_.size());
     for (const Worker& worker : workers_) report_.statistics.merge(worker.statistics);
   }
@@ -82,7 +89,9 @@ class HostGroup {
   struct Worker {
     std::unique_ptr<UringRuntime> runtime;
     LoadStatistics statistics;
+    RequestBuffers buffers;
     std::deque<LoadHost> hosts;
+    Task<> phase_task;
     double rate_share = 0;
   };
 
@@ -110,7 +119,8 @@ class HostGroup {
                                     .origin = machine.get_origin(),
                                     .request_timeout = workload_.timeout,
                                     .is_logging_enabled = is_logging_enabled};
-    const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
+    const LoadContext context{*worker.runtime, workload_, worker.statistics, worker.buffers,
+                              should_stop_};
     const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
     worker.hosts.emplace_back(
         context, rate_shares_.size(), volume,
@@ -133,26 +143,23 @@ class HostGroup {
     report_.elapsed = clock.get_time() - start_time;
   }
 
-  // Every event loop runs until the last host has finished, so that keepalives continue.
   void run_on_every_host(const HostFunction& function) {
-    busy_worker_count_ = workers_.size();
-    std::vector<std::jthread> threads;
-    threads.reserve(workers_.size());
+    const auto completion = std::make_shared<std::latch>(std::ssize(workers_));
     for (Worker& worker : workers_) {
-      threads.emplace_back([&] {
-        const Task<> task = run_on_worker(worker, function);
-        worker.runtime->run();
+      worker.runtime->post([&worker, &function, completion] {
+        worker.phase_task = run_on_worker(worker, function, completion);
       });
     }
+    completion->wait();
   }
 
-  Task<> run_on_worker(Worker& worker, const HostFunction& function) {
+  static Task<> run_on_worker(Worker& worker, const HostFunction& function,
+                              std::shared_ptr<std::latch> completion) {
     std::vector<Task<>> tasks;
     tasks.reserve(worker.hosts.size());
     for (LoadHost& host : worker.hosts) tasks.push_back(function(host));
     for (const Task<>& task : tasks) co_await task;
-    if (--busy_worker_count_ > 0) co_return;
-    for (const Worker& finished_worker : workers_) finished_worker.runtime->stop();
+    completion->count_down();
   }
 
   LoadReport& report_;
@@ -161,7 +168,6 @@ class HostGroup {
   std::deque<LoadVolume> volumes_;
   std::deque<Worker> workers_;
   std::vector<double> rate_shares_;
-  std::atomic<size_t> busy_worker_count_ = 0;
 };
 
 Result<LoadReport> plan_run(UringRuntime& runtime, const ClusterConfig& cluster,

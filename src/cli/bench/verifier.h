@@ -21,7 +21,7 @@ struct LoadRequest {
   uint64_t value = 0;
   TimePoint send_time;
   std::optional<TimePoint> success_time;  // Absent if the request failed.
-  Bytes buffer;                           // At least length bytes.
+  Bytes buffer;                           // At least length bytes, while a Verifier has it.
   Callback<bool> on_complete;  // Consumed by each send. The argument is false after an error.
 
   [[nodiscard]] MutableByteSpan get_data() { return std::span(buffer).first(length); }

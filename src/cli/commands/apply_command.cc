@@ -50,6 +50,15 @@ Result<Plan> prepare_plan(const ApplyArguments& arguments, const ApiCaller& api)
                    {arguments.pruned_kinds.begin(), arguments.pruned_kinds.end()});
 }
 
+// Returns the text to append to the error of step.
+std::string restore_deleted_object(const PlanStep& step, const ApiCaller& api) {
+  if (step.restoring_body.is_null()) return "";
+  const Status status =
+      check_response(api.send_request(step.method, step.path, step.restoring_body));
+  return status ? "\nthe former one was restored"
+                : "\nthe former one could not be restored: " + status.error().message;
+}
+
 Status apply_manifest(const std::shared_ptr<ApplyArguments>& arguments, const ApiCaller& api) {
   const Result<Plan> plan = prepare_plan(*arguments, api);
   if (!plan) return make_error(plan.error().code, "nothing was changed: {}", plan.error().message);
@@ -59,9 +68,11 @@ Status apply_manifest(const std::shared_ptr<ApplyArguments>& arguments, const Ap
                               ? Status()
                               : check_response(api.send_request(step.method, step.path, step.body));
     if (!status) {
-      return make_error(status.error().code,
-                        "cannot {}: {}\n{} of {} changes were made; repeat the command to continue",
-                        step.description, status.error().message, index, plan->steps.size());
+      return make_error(
+          status.error().code,
+          "cannot {}: {}{}\n{} of {} changes were made; repeat the command to continue",
+          step.description, status.error().message, restore_deleted_object(step, api), index,
+          plan->steps.size());
     }
     fmt::print("{}\n", step.description);
     if (Status flushed = flush_output(); !flushed) return flushed;

@@ -1,9 +1,16 @@
+#include <deque>
+#include <future>
+
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/output.h"
 #include "config/topology.h"
 
 namespace pairstore {
 namespace {
+
+// An eighth of the requests that a manager serves at once.
+constexpr size_t kMaxConcurrentCreationCount = 16;
 
 struct PoolArguments {
   std::vector<std::string> names;
@@ -29,15 +36,29 @@ Result<std::vector<PoolLocator>> find_named_pools(const ClusterConfig& config,
 Status create_pools(const std::shared_ptr<PoolArguments>& arguments, const ApiCaller& api) {
   const auto pools = find_named_pools(api.config, arguments->names);
   if (!pools) return forward_error(pools);
-  for (const PoolLocator& pool : *pools) {
-    const std::string& name = pool.get_pool().name;
-    const Result<Json> response = api.send_request("PUT", make_resource_path("pools", name),
-                                                   {{"recreate", arguments->may_recreate}});
-    if (!response) return forward_error(response);
-    fmt::print("{} {}\n", name,
+  // An error starts no further request, and the results of the running ones are still printed.
+  std::deque<std::future<Result<Json>>> responses;
+  std::vector<Error> errors;
+  for (size_t index = 0; index < pools->size(); ++index) {
+    while (errors.empty() && index + responses.size() < pools->size() &&
+           responses.size() < kMaxConcurrentCreationCount) {
+      const std::string& name = (*pools)[index + responses.size()].get_pool().name;
+      responses.push_back(std::async(std::launch::async, [&] {
+        return api.send_request("PUT", make_resource_path("pools", name),
+                                {{"recreate", arguments->may_recreate}});
+      }));
+    }
+    if (responses.empty()) break;
+    const Result<Json> response = responses.front().get();
+    responses.pop_front();
+    if (!response) {
+      errors.push_back(response.error());
+      continue;
+    }
+    fmt::print("{} {}\n", (*pools)[index].get_pool().name,
                response->value("created", false) ? "is created" : "already exists");
   }
-  return {};
+  return combine_errors(errors);
 }
 
 }  // namespace

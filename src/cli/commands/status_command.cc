@@ -102,11 +102,23 @@ void append_disk_notes(const Json& pool, Table& notes) {
   }
 }
 
+const char* get_mismatch_remedy(const std::string& mismatch) {
+  return mismatch.contains("runs with journal_size")
+             ? "; copy it to the pair's machines and run `pairstore pair resize-journal PAIR`"
+             : "; copy it to the controllers and run `pairstore rolling-restart`";
+}
+
+bool are_both_controllers_down(const Json& pool) {
+  return pool["state"] == "offline" &&
+         pool["reason"].get<std::string>().starts_with("both controllers are down");
+}
+
 void append_pool_notes(const Json& pool, Table& notes) {
   const auto get_text = [&pool](const char* key) { return pool[key].get<std::string>(); };
   const auto add_note = [&](const std::string& text) { notes.push_back({get_text("name"), text}); };
   if (pool["state"] == "offline") {
-    add_note("Offline: " + get_text("reason"));
+    add_note("Offline: " + get_text("reason") +
+             (are_both_controllers_down(pool) ? ". Start both controllers" : ""));
     return;
   }
   if (pool["owner_unreachable"].get<bool>()) {
@@ -138,9 +150,8 @@ void append_pool_notes(const Json& pool, Table& notes) {
                  ? "Taken over: waiting for `pairstore giveback " + get_text("home_owner") + "`"
                  : "Taken over: waiting for automatic giveback");
   }
-  if (!get_text("configuration_mismatch").empty()) {
-    add_note("The cluster file is not in effect: " + get_text("configuration_mismatch") +
-             "; copy it to the controllers and run `pairstore rolling-restart`");
+  if (const std::string mismatch = get_text("configuration_mismatch"); !mismatch.empty()) {
+    add_note("The cluster file is not in effect: " + mismatch + get_mismatch_remedy(mismatch));
   }
   if (pool.value("key_rotation_pending", false)) {
     add_note(
@@ -270,7 +281,7 @@ void print_report(const Json& report) {
     pools.push_back(
         {pool["name"], pool["state"], pool["home_owner"],
          has_record ? pool["current_owner"] : "unknown", has_record ? pool["epoch"].dump() : "-",
-         has_record ? pool["mirror_state"] : "unknown",
+         has_record && !are_both_controllers_down(pool) ? pool["mirror_state"] : "unknown",
          pool["takeover_possible"].get<bool>() ? "possible" : "impossible",
          has_usage ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
          has_usage ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});

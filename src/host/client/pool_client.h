@@ -71,7 +71,8 @@ class PoolClient {
   // stay valid, and data unchanged, until on_complete runs. on_complete runs from the event loop,
   // never inside the call. It may submit requests, but must not destroy the client. A request above
   // kMaxTransferSize (kMaxZeroSize for zero) is split at block boundaries and is not atomic. The
-  // caller bounds the number of unfinished requests.
+  // caller bounds the number of unfinished requests. A read that is not split fills destination
+  // just before its on_complete, so such reads of one thread may share a destination.
   virtual void read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination,
                     Callback<Status> on_complete) = 0;
   virtual void write(VolumeId volume_id, uint64_t offset, ByteSpan data,

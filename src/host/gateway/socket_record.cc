@@ -98,10 +98,11 @@ SocketRecord import_client_file(const std::string& socket_path) {
   return record;
 }
 
-bool has_other_writer_claimed(const ExportState& earlier, const ExportState& current) {
+bool has_other_writer_claimed(const ExportState& earlier, const ExportState& current,
+                              bool may_hold_claim) {
   if (!earlier.claim_generation || !current.claim_generation) return false;
   // The first claim after a reboot raises the generation by itself.
-  const uint32_t own_claim_count = earlier.boot_id == current.boot_id ? 0 : 1;
+  const uint32_t own_claim_count = may_hold_claim && earlier.boot_id != current.boot_id ? 1 : 0;
   return *current.claim_generation - *earlier.claim_generation > own_claim_count ||
          (earlier.socket_change_count && current.socket_change_count &&
           earlier.socket_change_count != current.socket_change_count);
@@ -120,7 +121,7 @@ Status SocketRecord::check_default_export(const std::string& name) const {
                     default_name, name);
 }
 
-Status SocketRecord::check_export(const ExportState& current) const {
+Status SocketRecord::check_export(const ExportState& current, bool may_hold_claim) const {
   const auto entry = exports.find(current.name);
   if (entry == exports.end()) return {};
   const ExportState& earlier = entry->second;
@@ -129,7 +130,7 @@ Status SocketRecord::check_export(const ExportState& current) const {
     change = "replaced by another of its name";
   } else if (earlier.content_id != current.content_id) {
     change = "restored from a snapshot or rolled back";
-  } else if (has_other_writer_claimed(earlier, current)) {
+  } else if (has_other_writer_claimed(earlier, current, may_hold_claim)) {
     change = "claimed by another writer, or unmapped from this host";
   } else {
     return {};

@@ -37,7 +37,8 @@ struct SocketRecord {
   // These fail with kDataLoss if an earlier client could mistake the export for the one that it
   // had.
   [[nodiscard]] Status check_default_export(const std::string& name) const;
-  [[nodiscard]] Status check_export(const ExportState& current) const;
+  // may_hold_claim is false if current has no claim of this gateway, as on a shared volume.
+  [[nodiscard]] Status check_export(const ExportState& current, bool may_hold_claim) const;
 
   // Requires that check_export() succeeds. A read-only export keeps the state of a writable one.
   void add_export(const ExportState& current);

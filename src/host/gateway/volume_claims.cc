@@ -102,7 +102,7 @@ class VolumeClaimer {
     if (request_.resumed_identity) {
       state.claim_generation = get_claim_generation(volume->writer_change_count);
     }
-    if (status) status = request_.earlier_record.check_export(state);
+    if (status) status = request_.earlier_record.check_export(state, /*may_hold_claim=*/true);
     return status ? volume : forward_error(status);
   }
 
@@ -203,12 +203,11 @@ class VolumeClaimer {
     const auto info = runtime_.run_task(query_export(volume_export));
     if (!info) return forward_error(info);
     claimed.state = describe_state(volume, info->identity(), info->writer_change_count());
-    if (!info->access().writer_host_name().empty()) {
-      claimed.state.socket_change_count = info->access().socket_change_count();
-    }
+    const bool holds_claim = !info->access().writer_host_name().empty();
+    if (holds_claim) claimed.state.socket_change_count = info->access().socket_change_count();
     Status status = claimed.start ? Status() : check_other_writers(*info);
     if (status) status = check_volume_identity(volume.name, volume.identity, info->identity());
-    if (status) status = request_.earlier_record.check_export(claimed.state);
+    if (status) status = request_.earlier_record.check_export(claimed.state, holds_claim);
     if (claimed.start) claimed.state.socket_change_count.reset();
     return status;
   }

@@ -7,8 +7,10 @@
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
 #include "manager/catalog/wall_clock.h"
+#include "manager/host_cache.h"
 #include "protocol/api/json.h"
 #include "protocol/manager_record_rules.h"
+#include "protocol/replication_rules.h"
 #include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 
@@ -21,6 +23,7 @@ constexpr std::time_t kRequestIdLifetimeSeconds = 24 * 3600;
 // Decides only when an intent is resolved. Resolving that of a live manager makes it retry.
 constexpr Duration kIntentTimeout = std::chrono::seconds(1);
 constexpr Duration kIntentPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kReplicaQueryTimeout = std::chrono::seconds(1);
 constexpr size_t kMinAttemptCount = 4;
 
 struct Intent {
@@ -251,8 +254,11 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   if (has_moved(target)) return false;
   if (!target) return forward_error(target);
   if (target->contents.is_request_applied()) return true;
-  if (change.choose_pool && state.membership.config->managers.empty()) {
-    const Status status = exclude_other_pools(change.name, target->pool, state.membership, timeout);
+  if (change.choose_pool) {
+    const Status status =
+        state.membership.config->managers.empty()
+            ? exclude_other_pools(change.name, target->pool, state.membership, timeout)
+            : exclude_replicas(change.name, target->pool, state.membership, timeout);
     if (!status) return forward_error(status);
   }
   return apply_to_target(change, state, *target, timeout);
@@ -388,6 +394,26 @@ Status ChangeExecutor::exclude_other_pools(const std::string& name, const PoolLo
     return make_error(ErrorCode::kAlreadyExists,
                       "volume '{}' already exists in pool {}; choose another name", name,
                       pool.get_pool().name);
+  }
+  return {};
+}
+
+Status ChangeExecutor::exclude_replicas(const std::string& name, const PoolLocator& target,
+                                        const Membership& membership, Duration timeout) {
+  const Result<StoredValues> remotes = store_.read_prefix(kHostPrefix + make_remote_host_name(""));
+  if (!remotes) return forward_error(remotes);
+  if (remotes->empty()) return {};
+  std::vector<PoolLocator> pools = membership.list_member_pools();
+  std::erase_if(pools, [&](const PoolLocator& pool) {
+    return pool.get_pool().name == target.get_pool().name;
+  });
+  proto::MoveQuery query;
+  query.mutable_replication()->mutable_describe()->add_volume_names(name);
+  const auto results = pools_.query_moves(pools, query, std::min(timeout, kReplicaQueryTimeout));
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!results[index] || results[index]->replication().conflict().empty()) continue;
+    return make_error(ErrorCode::kAlreadyExists, "pool {} {}; choose another name",
+                      pools[index].get_pool().name, results[index]->replication().conflict());
   }
   return {};
 }

@@ -78,6 +78,11 @@ class ChangeExecutor {
   // target has been read: of two concurrent creations, one then sees or fences the other.
   Status exclude_other_pools(const std::string& name, const PoolLocator& target,
                              const Membership& membership, Duration timeout);
+  // Another cluster creates the volumes of a replica, which the store lists only later. Fails if a
+  // pool other than target has the name, or is receiving it. An offline pool is skipped, so that it
+  // prevents no creation.
+  Status exclude_replicas(const std::string& name, const PoolLocator& target,
+                          const Membership& membership, Duration timeout);
   Result<LocatedFamily> select_target(const Change& change, const NameState& state,
                                       Duration timeout);
   Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,

@@ -79,11 +79,9 @@ bool DigestReplicas::store_digest(const proto::ManagerRecord& record) {
   *command.mutable_put_manager_record() = record;
   // An operation that succeeds and changes nothing after the first time.
   if (record.name().empty()) command.mutable_put_manager_record()->set_name("request-digests");
-  bool is_stored = has_answer_ && selected_pools_.empty();
-  for (const PoolLocator& pool : selected_pools_) {
-    is_stored |= pools_.execute_command(pool, command, kDigestTimeout).has_value();
-  }
-  return is_stored;
+  if (selected_pools_.empty()) return has_answer_;
+  return std::ranges::any_of(pools_.execute_commands(selected_pools_, command, kDigestTimeout),
+                             &Status::has_value);
 }
 
 }  // namespace pairstore

@@ -36,15 +36,11 @@ Task<Status> Cutover::catch_up_and_commit() {
     if (!status) co_return status;
     const Duration hold_duration = kHoldDuration * std::max(1, expired_count + 2 - kShortHoldCount);
     Status comparison_status;
-    const Result<bool> is_committed = co_await hold_and_commit(
-        hold_duration, comparison_hold_count < kMaxComparisonHoldCount, comparison_status);
+    const Result<bool> is_committed = co_await hold_and_commit(hold_duration, comparison_status);
     if (!is_committed) co_return forward_error(is_committed);
     if (*is_committed) co_return Status();
     if (!comparison_status) {
-      ++comparison_hold_count;
-      if (comparison_hold_count == kMaxComparisonHoldCount && !context_.ignores_host_paths) {
-        co_return comparison_status;
-      }
+      if (++comparison_hold_count == kMaxComparisonHoldCount) co_return comparison_status;
       co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
     }
     record_probe("move.hold_expired");
@@ -113,8 +109,7 @@ Task<Status> Cutover::copy_snapshot_changes() {
   co_return co_await add_destination_ids();
 }
 
-Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_comparisons,
-                                            Status& comparison_status) {
+Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, Status& comparison_status) {
   const auto listing = co_await context_.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
 
@@ -137,7 +132,8 @@ Task<Result<bool>> Cutover::hold_and_commit(Duration hold_duration, bool awaits_
     commit.set_destination_client_id(listing->last_client_id());
     commit.set_log_position(log_copier_.get_log_position());
     commit.set_host_digest(paths_.get_host_digest());
-    commit.set_awaits_comparisons(awaits_comparisons && has_standby_mappings());
+    // Also without standby mappings: a host that was unmapped may be mapped again, and retry.
+    commit.set_awaits_comparisons(context_.source.serves_stock_hosts());
     const Status status = co_await context_.source.execute_command(command);
     if (status) co_return true;
     const bool has_comparison = status.error().code == ErrorCode::kAlreadyExists;

@@ -29,8 +29,7 @@ class Cutover {
   Task<Status> catch_up_and_wait_for_paths();
   // Returns false if the hold has expired before the commit.
   // comparison_status then has an error if a COMPARE AND WRITE was the last obstacle.
-  Task<Result<bool>> hold_and_commit(Duration hold_duration, bool awaits_comparisons,
-                                     Status& comparison_status);
+  Task<Result<bool>> hold_and_commit(Duration hold_duration, Status& comparison_status);
 
   MoveContext& context_;
   const ImageMap& images_;

@@ -28,6 +28,7 @@ class ExportTable {
   // Returns the snapshots that the catalog still has for a move in its cutover.
   [[nodiscard]] std::span<const VolumeId> list_withheld_ids(const proto::MoveExport& move) const;
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] const AccessControl& get_access() const { return access_; }
   // See PinnedHosts::list_users().
   [[nodiscard]] proto::MovePaths list_users(const proto::MoveExport& move) const;
   // See StartRound.carries_protection.

@@ -260,12 +260,14 @@ bool ExportTracker::can_stock_hosts_switch(const proto::MoveCommand& command) co
 // The destination could not tell the retry of such a command from a new one.
 Status ExportTracker::check_no_comparisons(const Round& round) const {
   for (const MoveItem& item : round.volumes) {
-    if (!comparisons_.has_volume(item.id())) continue;
-    return make_error(
-        ErrorCode::kAlreadyExists,
-        "a host has not acknowledged a COMPARE AND WRITE of '{}', and its retry would "
-        "miscompare after the move; try again later, or disconnect the host in order",
-        item.name());
+    const proto::AppliedComparison* comparison = comparisons_.find_by_volume(item.id());
+    if (comparison == nullptr) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "host '{}' has not acknowledged a COMPARE AND WRITE of '{}', and its retry "
+                      "would miscompare after the move; try again later, disconnect that host in "
+                      "order, or delete it if it is lost",
+                      exports_.get_access().get_host_name(comparison->credential_id()),
+                      item.name());
   }
   return {};
 }

@@ -83,7 +83,10 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
                             /*is_incoming=*/query->move_id() != 0, query->is_read_only());
   }
   if (query->has_compare_snapshots()) {
-    co_return co_await compare_snapshots(context.credential_id, query->compare_snapshots());
+    QueryResult result =
+        co_await compare_snapshots(context.credential_id, query->compare_snapshots());
+    count_backup_comparison(result);
+    co_return result;
   }
   if (query->has_replication()) co_return query_replication(context.credential_id, *query);
   if (context.credential_id != kAdministratorCredentialId) {
@@ -293,6 +296,23 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::compare_snapshots(
   changes.set_base_id((*base)->id());
   changes.set_offset(query.offset());
   co_return co_await find_changes(std::move(changes));
+}
+
+void MoveQueryHandler::count_backup_comparison(const QueryResult& result) {
+  if (!result && (result.error().is_retryable() || has_moved(result))) return;
+  ++backup_counters_.comparison_count;
+  if (!result) {
+    ++backup_counters_.failed_comparison_count;
+    return;
+  }
+  for (const proto::VolumeChanges& changes : result->changes()) {
+    for (const auto* ranges : {&changes.written_ranges(), &changes.zeroed_ranges()}) {
+      // Offsets and lengths alternate.
+      for (int index = 1; index < ranges->size(); index += 2) {
+        backup_counters_.changed_bytes += ranges->Get(index);
+      }
+    }
+  }
 }
 
 Task<MoveQueryHandler::QueryResult> MoveQueryHandler::find_changes(

@@ -28,6 +28,13 @@ class MoveQueryHandler {
     const Replication& replication;
   };
 
+  // See proto::BackupStatus.
+  struct BackupCounters {
+    uint64_t comparison_count = 0;
+    uint64_t failed_comparison_count = 0;
+    uint64_t changed_bytes = 0;
+  };
+
   explicit MoveQueryHandler(const Dependencies& dependencies) : dependencies_(dependencies) {}
 
   void handle_query(const RequestContext& context, ByteSpan payload);
@@ -35,6 +42,7 @@ class MoveQueryHandler {
     copy_jobs_.set_executor(std::move(executor));
   }
   void set_path_query(MovePathQuery query) { path_query_ = std::move(query); }
+  [[nodiscard]] const BackupCounters& get_backup_counters() const { return backup_counters_; }
 
  private:
   using QueryResult = Result<proto::MoveQueryResult>;
@@ -52,6 +60,7 @@ class MoveQueryHandler {
   [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
   [[nodiscard]] Task<QueryResult> compare_snapshots(CredentialId credential_id,
                                                     proto::SnapshotComparison query) const;
+  void count_backup_comparison(const QueryResult& result);
   [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
 
   [[nodiscard]] QueryResult read_change_log(const proto::MoveQuery::FindChanges& query) const;
@@ -60,6 +69,7 @@ class MoveQueryHandler {
   Dependencies dependencies_;
   CopyJobTable copy_jobs_;
   MovePathQuery path_query_;
+  BackupCounters backup_counters_;
   TaskSet tasks_;
 };
 

@@ -203,7 +203,7 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   // The requests that wait for the journal's space may need a deletion in order to get it.
   const bool is_urgent = resource.is_stopped && !is_paused_ && cost.uses_journal &&
                          WritePath::is_for_deletion(context, request.payload.get_bytes());
-  if (is_overtaking && !is_urgent && (is_heavy || resource.is_stopped) &&
+  if (is_overtaking && !is_urgent && (is_heavy || resource.is_stopped || resource.is_deferred) &&
       !resource.queue.is_next(request)) {
     return {Attempt::kSkip};
   }
@@ -386,10 +386,11 @@ void Scheduler::start_waiting_requests() {
 }
 
 void Scheduler::start_waiting_requests(Resource& resource) {
-  resource.is_stopped = false;
+  resource.is_stopped = resource.is_deferred = false;
   uint64_t started_work = 0;
   resource.queue.start_requests([&](QueuedRequest& request) -> Attempt {
     if (started_work >= kMaxStartedWorkPerIteration) {
+      resource.is_deferred = true;
       schedule_start();
       return {Attempt::kStop};
     }

@@ -61,6 +61,7 @@ class Scheduler {
     std::array<LatencyWindow, 2> latency_windows;  // By RequestCost::is_large.
     uint64_t unrestricted_work = 0;                // In flight outside the latency windows.
     bool is_stopped = false;                       // The first waiting request has got kStop.
+    bool is_deferred = false;                      // The last iteration has reached its work limit.
     TimePoint window_start_time;                   // Earlier requests are not in the windows.
   };
 

@@ -1,6 +1,7 @@
 #include "pool/requests/write_path.h"
 
 #include "base/audit.h"
+#include "base/streaming_copy.h"
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
 #include "pool/requests/mapping_limit.h"
@@ -185,7 +186,9 @@ Status WritePath::append_write(const RecordHeader& header, const Volume& volume,
     record_probe("write.prepared");
     return writer_.append_record(
         header,
-        [&](MutableByteSpan destination) { copy_into(destination, prepared->get_ciphertext()); },
+        [&](MutableByteSpan destination) {
+          copy_bypassing_caches(destination, prepared->get_ciphertext());
+        },
         prepared->get_sector_checksums());
   }
   Bytes decrypted;

@@ -32,9 +32,11 @@ class ComparisonHistory {
   // Returns the entry that has the host, volume, range and digest of comparison, or null.
   [[nodiscard]] const proto::AppliedComparison* find_equal(
       const proto::AppliedComparison& comparison) const;
-  [[nodiscard]] bool has_volume(VolumeId volume_id) const {
+  // Returns the volume's entry with the lowest offset, or null.
+  [[nodiscard]] const proto::AppliedComparison* find_by_volume(VolumeId volume_id) const {
     const auto entry = comparisons_.lower_bound({volume_id, 0, 0});
-    return entry != comparisons_.end() && entry->second.volume_id() == volume_id;
+    const bool is_found = entry != comparisons_.end() && entry->second.volume_id() == volume_id;
+    return is_found ? &entry->second : nullptr;
   }
   [[nodiscard]] bool has_request(const SessionRequestId& id) const {
     return keys_by_request_.contains(id);

@@ -116,6 +116,17 @@ void add_protection_metrics(const proto::ProtectionStatus& status, MetricSet& me
                       "Periods in which a schedule took no snapshot.", status.missed_run_count());
 }
 
+void add_backup_metrics(const proto::BackupStatus& status, MetricSet& metrics) {
+  metrics.add_counter("pool_backup_comparisons_total",
+                      "Ranges of snapshots that were compared for incremental backups.",
+                      status.comparison_count());
+  metrics.add_counter("pool_backup_failures_total", "Such comparisons that have failed.",
+                      status.failed_comparison_count());
+  metrics.add_counter("pool_backup_changed_bytes_total",
+                      "Bytes that such comparisons have found to be changed.",
+                      status.changed_bytes());
+}
+
 // The names of replications can reveal those of volumes, so they are no labels.
 void add_replication_metrics(const proto::ProtectionStatus& status, MetricSet& metrics) {
   const auto& replications = status.replications();
@@ -182,6 +193,7 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   metrics.add_gauge("pool_deleted_bytes", "Space that only one deleted volume holds.",
                     space.deleted_bytes());
   add_protection_metrics(status.protection(), metrics);
+  add_backup_metrics(status.backups(), metrics);
   add_replication_metrics(status.protection(), metrics);
   metrics.add_gauge("pool_key_rotation_pending", "1 from the start of a key rotation to its end.",
                     status.is_key_rotation_pending());

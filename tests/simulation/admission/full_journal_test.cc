@@ -118,6 +118,21 @@ TEST_F(FullJournalTest, WritesThatTheDisksDrainIn8SecondsWaitLessThan13) {
   EXPECT_LT(get_longest_seconds(), 13);
 }
 
+// The parameter is the time of the crash, in seconds.
+class FullJournalCrashTest : public FullJournalTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FullJournalCrashTest, WritesThatTheDisksDrainIn8SecondsWaitLessThan16) {
+  limit_checkpoints(128 * kKiB);
+  for (size_t index = 0; index < 16; ++index) start_writes(add_writer(8 * kKiB), 16);
+  run_for(std::chrono::seconds(GetParam()));
+  EXPECT_GT(get_journal_fill(), 0.7);
+  cluster_.get_controller(0).kill();
+  run_for(90s);
+  EXPECT_LT(get_longest_seconds(), 16);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, FullJournalCrashTest, testing::Values(3, 16, 60));
+
 class AbruptCapTest : public FullJournalTest {
  protected:
   AbruptCapTest() : FullJournalTest(128 * kMiB) {}

@@ -41,6 +41,10 @@ class SimulatedController final : private ControllerMonitor {
   }
   // From its next start, the controller reads this cluster file, which must outlive it.
   void set_cluster_config(const ClusterConfig& config) { options_.pool.cluster = &config; }
+  // From its next start.
+  void set_journal_resize(PendingJournalResize resize) {
+    options_.journal_resize = std::move(resize);
+  }
   // From its next start, the controller's cluster file has the opposite journal.sync.
   void toggle_journal_sync() { is_journal_sync_inverted_ = !is_journal_sync_inverted_; }
   // The same for journal.log.
@@ -88,6 +92,8 @@ class SimulatedShelf {
   void power_off();
   // Also starts the process.
   void power_on();
+  // From its next start, the shelf reads this cluster file, which must outlive it.
+  void set_cluster_config(const ClusterConfig& config) { pool_.cluster = &config; }
   // Lasts until the process ends. 0 removes the limit.
   void set_data_write_limit(uint64_t bytes_per_second);
 

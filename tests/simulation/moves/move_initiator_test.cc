@@ -133,6 +133,22 @@ class MoveInitiatorTest : public testing::TestWithParam<HostProtocol>, protected
   void move_volume(size_t source_index, size_t destination_index) {
     ASSERT_TRUE(world.run_task(drive_move(begin_move(source_index, destination_index, {"data"}))));
   }
+  Move begin_move_ignoring_paths() {
+    const MoveRequest request{pairs[0].get_pool(), pairs[1].get_pool(), {"data"}, 0, 0, {}, true};
+    return world.run_task(pairstore::begin_move(operator_process, request)).value();
+  }
+  // The volume's first sector changes from 0 to 1, and the host abandons that path.
+  void leave_comparison_unacknowledged() {
+    ASSERT_TRUE(world.run_task(host->paths[0]->compare_and_write(0, 1)));
+    host->paths[0]->delay_write({.block = 1, .value = 1});
+  }
+  void expect_cancellation_by_comparison(const Move& move) {
+    const auto result = world.run_task(drive_move(move));
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message,
+                testing::HasSubstr("'alpha' has not acknowledged a COMPARE AND WRITE of 'data'"));
+    EXPECT_EQ(read_block_natively(0), 1);
+  }
 };
 
 TEST_P(MoveInitiatorTest, HostFollowsToTwoPoolsAndBack) {
@@ -175,9 +191,7 @@ TEST_P(MoveInitiatorTest, CutoverWaitsForEachHostAndNamesIt) {
 }
 
 TEST_P(MoveInitiatorTest, OperatorCanIgnoreAHostWithoutAPath) {
-  const MoveRequest request{pairs[0].get_pool(), pairs[1].get_pool(), {"data"}, 0, 0, {}, true};
-  const Move move = world.run_task(pairstore::begin_move(operator_process, request)).value();
-  ASSERT_TRUE(world.run_task(drive_move(move)));
+  ASSERT_TRUE(world.run_task(drive_move(begin_move_ignoring_paths())));
   host->connect_pool(pairs[1].get_pool());
   EXPECT_EQ(write_block(*host, 1), BlockResult::Outcome::kSuccess);
   EXPECT_EQ(read_block_natively(1), 1);
@@ -244,32 +258,47 @@ TEST_P(MoveInitiatorTest, ClaimAndFenceMove) {
   EXPECT_EQ(read_block_natively(1), 4);
 }
 
+TEST_P(MoveInitiatorTest, CompareAndWriteWorksAcrossAMove) {
+  host->connect_pool(pairs[1].get_pool());
+  ASSERT_TRUE(world.run_task(host->paths[0]->compare_and_write(0, 1)));
+  // This host sends no keep-alive, which would acknowledge the status too.
+  if (GetParam() == HostProtocol::kNvme) world.run_task(host->execute_command({.block = 1}));
+  move_volume(0, 1);
+  wait_until([&] { return host->paths[2]->is_usable; });
+  EXPECT_FALSE(world.run_task(host->paths[2]->compare_and_write(0, 2)));
+  EXPECT_TRUE(world.run_task(host->paths[2]->compare_and_write(1, 3)));
+  EXPECT_EQ(read_block_natively(1), 3);
+}
+
+TEST_P(MoveInitiatorTest, UnacknowledgedCompareAndWriteCancelsTheMove) {
+  host->connect_pool(pairs[1].get_pool());
+  leave_comparison_unacknowledged();
+  expect_cancellation_by_comparison(begin_move(0, 1, {"data"}));
+  // This NVMe host does not reconnect an abandoned path by itself.
+  if (GetParam() == HostProtocol::kNvme) host->connect_pool(pairs[0].get_pool());
+  EXPECT_EQ(write_block(*host, 3), BlockResult::Outcome::kSuccess);
+}
+
+TEST_P(MoveInitiatorTest, UnacknowledgedCompareAndWriteCancelsAMoveThatIgnoresPaths) {
+  leave_comparison_unacknowledged();
+  expect_cancellation_by_comparison(begin_move_ignoring_paths());
+}
+
+TEST_P(MoveInitiatorTest, CompareAndWriteOfAnUnmappedHostCancelsMovesUntilItIsDeleted) {
+  leave_comparison_unacknowledged();
+  change_access([](proto::AccessCommand& command) { command.set_unmap_host_name("alpha"); });
+  expect_cancellation_by_comparison(begin_move(0, 1, {"data"}));
+  change_access([](proto::AccessCommand& command) {
+    command.mutable_put_host()->set_name("alpha");
+    command.mutable_put_host()->set_version(2);
+  });
+  move_volume(0, 1);
+  EXPECT_EQ(read_block_natively(1), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, MoveInitiatorTest,
                          testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
                          [](const auto& test) { return format_protocol(test.param); });
-
-TEST(MoveComparisonTest, OnlyAnUnacknowledgedCompareAndWriteCancelsTheMove) {
-  for (const bool is_acknowledged : {true, false}) {
-    InitiatorCluster cluster(HostProtocol::kIscsi);
-    MultipathHost& host = *cluster.host;
-    host.connect_pool(cluster.pairs[1].get_pool());
-    ASSERT_EQ(cluster.write_block(host, 1), BlockResult::Outcome::kSuccess);
-    Bytes data(2 * kSectorSize, std::byte{2});
-    std::fill_n(data.begin(), kSectorSize, std::byte{1});
-    auto& path = dynamic_cast<IscsiMultipathPath&>(*host.paths[0]);
-    const iscsi::CommandRequest request{.cdb = "89000000000000000000000000010000", .data = data};
-    ASSERT_EQ(cluster.world.run_task(path.execute_request(request)).value().status,
-              scsi::StatusCode::kGood);
-    if (!is_acknowledged) path.delay_write({.block = 1, .value = 1});  // Abandons the session.
-    const auto result =
-        cluster.world.run_task(cluster.drive_move(cluster.begin_move(0, 1, {"data"})));
-    ASSERT_EQ(result.has_value(), is_acknowledged);
-    if (!is_acknowledged) {
-      EXPECT_THAT(result.error().message, testing::HasSubstr("COMPARE AND WRITE of 'data'"));
-    }
-    EXPECT_EQ(cluster.write_block(host, 3), BlockResult::Outcome::kSuccess);
-  }
-}
 
 TEST(MoveReservationTest, NewSessionsTakeOverTheRegistrations) {
   enum Action : uint8_t { kRegister = 0, kReserve = 1, kPreempt = 4 };

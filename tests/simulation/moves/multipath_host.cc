@@ -69,6 +69,21 @@ class NvmeMultipathPath final : public MultipathPath {
                               : Outcome::kError};
   }
 
+  Task<bool> compare_and_write(uint8_t expected_value, uint8_t new_value) override {
+    nvme::Capsule capsule =
+        nvme::make_write(namespace_id_, 0, Bytes(kSectorSize, std::byte{expected_value}));
+    capsule.command.opcode = nvme::Opcode::kCompare;
+    capsule.command.flags = 1;  // The first command of a fused operation.
+    const uint16_t compare_id = io_->submit_command(capsule);
+    capsule = nvme::make_write(namespace_id_, 0, Bytes(kSectorSize, std::byte{new_value}));
+    capsule.command.flags = 2;
+    co_await exchange_command(io_, capsule);
+    const nvme::StatusCode status = io_->take_response(compare_id).status;
+    EXPECT_THAT(status,
+                testing::AnyOf(nvme::StatusCode::kSuccess, nvme::StatusCode::kCompareFailure));
+    co_return status == nvme::StatusCode::kSuccess;
+  }
+
   void delay_write(BlockCommand command) override {
     is_abandoned_ = true;
     delayed_write_ = command;
@@ -244,6 +259,14 @@ Task<BlockResult> IscsiMultipathPath::execute_command(BlockCommand command) {
   co_return BlockResult{result->status == scsi::StatusCode::kReservationConflict
                             ? Outcome::kConflict
                             : Outcome::kError};
+}
+
+Task<bool> IscsiMultipathPath::compare_and_write(uint8_t expected_value, uint8_t new_value) {
+  Bytes data(2 * kSectorSize, std::byte{new_value});
+  std::fill_n(data.begin(), kSectorSize, std::byte{expected_value});
+  const iscsi::CommandRequest request{.cdb = "89000000000000000000000000010000", .data = data};
+  const std::optional<iscsi::CommandResult> result = co_await execute_request(request);
+  co_return result.value().status == scsi::StatusCode::kGood;
 }
 
 void IscsiMultipathPath::delay_write(BlockCommand command) {

@@ -31,6 +31,8 @@ class MultipathPath {
   // Connects, scans and checks the path without end.
   virtual Task<> maintain_path() = 0;
   virtual Task<BlockResult> execute_command(BlockCommand command) = 0;
+  // Sends a COMPARE AND WRITE of the first sector. Returns false for a miscompare.
+  virtual Task<bool> compare_and_write(uint8_t expected_value, uint8_t new_value) = 0;
   // The host abandons the path's connections after a write, which the network delays.
   virtual void delay_write(BlockCommand command) = 0;
   virtual void deliver_delayed_write() = 0;
@@ -48,6 +50,7 @@ class IscsiMultipathPath final : public MultipathPath {
 
   Task<> maintain_path() override;
   Task<BlockResult> execute_command(BlockCommand command) override;
+  Task<bool> compare_and_write(uint8_t expected_value, uint8_t new_value) override;
   void delay_write(BlockCommand command) override;
   void deliver_delayed_write() override { session_->deliver_delayed_output(); }
   // Sends request to the volume's LUN, and repeats it after unit attentions. Returns nullopt, and

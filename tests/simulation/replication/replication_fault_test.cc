@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kReplicationSeedCount = 16;
-constexpr int kThreadedSeedCount = 4;
+constexpr int kLaneSeedCount = 4;
 constexpr int kEventsPerSeed = 12;
 
 class ReplicationFaultRun : public TwoSites {
@@ -220,16 +220,17 @@ TEST_P(ReplicationFaultTest, ReplicaIsAlwaysAStateOfTheSource) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationFaultTest, testing::Range(0, kReplicationSeedCount));
 
-class ThreadedReplicationFaultTest : public testing::TestWithParam<int> {};
+class LaneFaultTest : public testing::TestWithParam<int> {};
 
-TEST_P(ThreadedReplicationFaultTest, ReplicaIsAlwaysAStateOfTheSource) {
+TEST_P(LaneFaultTest, ReplicaIsAlwaysAStateOfTheSource) {
   const uint64_t seed =
-      (uint64_t{1} << 32U) + (GTEST_FLAG_GET(random_seed) * kThreadedSeedCount) + GetParam();
+      (uint64_t{1} << 32U) + (GTEST_FLAG_GET(random_seed) * kLaneSeedCount) + GetParam();
+  const uint64_t& copy_count = get_test_hooks().probe_counts["replication.lane_used"] = 0;
   ReplicationFaultRun(seed, /*core_count=*/12).run_events();
+  EXPECT_GT(copy_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ThreadedReplicationFaultTest,
-                         testing::Range(0, kThreadedSeedCount));
+INSTANTIATE_TEST_SUITE_P(Seeds, LaneFaultTest, testing::Range(0, kLaneSeedCount));
 
 }  // namespace
 }  // namespace pairstore::simulation

@@ -55,6 +55,7 @@ class ConnectionPlacerTest : public testing::Test {
   // Each of the connections sends request_count requests of 8 KiB per millisecond.
   void run_load(std::span<Placement* const> connections, int request_count, Duration duration) {
     for (Duration time{}; time < duration; time += 1ms) {
+      for (Placement* connection : scan_connections_) connection->record_request(kMiB);
       std::vector<Duration> work(loads_.size());
       for (Placement* connection : connections) {
         for (int index = 0; index < request_count; ++index) connection->record_request(8 * kKiB);
@@ -81,6 +82,7 @@ class ConnectionPlacerTest : public testing::Test {
   std::vector<FrontEndThread> threads_;
   std::array<std::optional<ConnectionPlacer>, 2> placers_;  // Of two pools.
   std::deque<Placement> placements_;
+  Connections scan_connections_;  // In run_load(), each sends a request of 1 MiB per millisecond.
   int move_count_ = 0;
   Duration request_cost_ = 15us;
   Duration overhead_per_thread_{};  // In each millisecond with requests.
@@ -119,6 +121,37 @@ TEST_F(ConnectionPlacerTest, BusyConnectionsOfOneThreadSpreadAndThenStay) {
 
   placements_.clear();
   for (const std::atomic<int64_t>& load : loads_) EXPECT_EQ(load, 0);
+}
+
+TEST_F(ConnectionPlacerTest, ScanLeavesALightDatabaseTheLoopAndItsReader) {
+  Placement& database = add_placement();
+  run_load(std::array{&database}, 10, 100ms);
+  scan_connections_ = add_placements(6);
+  run_load(std::array{&database}, 10, 500ms);
+  EXPECT_FALSE(database.get_location());
+  EXPECT_THAT(count_by_thread(scan_connections_), ElementsAre(0, 2, 2, 2));
+}
+
+TEST_F(ConnectionPlacerTest, ScanLeavesABusyDatabaseItsThreadAndThenStays) {
+  const Connections database = add_placements(2);
+  scan_connections_ = add_placements(6);
+  run_load(database, 20, 3000ms);
+  const size_t index = database[0]->get_location().value();
+  EXPECT_EQ(database[1]->get_location(), index);
+  EXPECT_THAT(count_by_thread(scan_connections_), UnorderedElementsAre(0, 2, 2, 2));
+  EXPECT_EQ(count_by_thread(scan_connections_)[index], 0);
+  move_count_ = 0;
+  run_load(database, 20, 3000ms);
+  EXPECT_EQ(move_count_, 0);
+}
+
+TEST_F(ConnectionPlacerTest, LoneScanUsesAllThreadsAndRunsOnTheLoopOnceItsRequestsAreSmall) {
+  scan_connections_ = add_placements(4);
+  run_load({}, 0, 500ms);
+  EXPECT_THAT(count_by_thread(scan_connections_), ElementsAre(1, 1, 1, 1));
+  const Connections connections = std::exchange(scan_connections_, {});
+  run_load(connections, 1, 1000ms);
+  for (const Placement* connection : connections) EXPECT_FALSE(connection->get_location());
 }
 
 TEST_F(ConnectionPlacerTest, BusyConnectionAvoidsTheThreadOfAnotherPoolsLoad) {

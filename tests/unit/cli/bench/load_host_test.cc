@@ -39,9 +39,13 @@ class MemoryPoolClient final : public PoolClient {
   void read(VolumeId, uint64_t offset, MutableByteSpan destination,
             Callback<Status> on_complete) override {
     if (is_active(Defect::kMisdirectedReads)) offset = 0;
-    std::copy_n(&data_[offset], destination.size(), destination.begin());
-    if (is_active(Defect::kBitFlips)) destination.back() ^= std::byte{1};
-    queue_reply(std::move(on_complete));
+    Bytes data = copy_bytes(ByteSpan(data_).subspan(offset, destination.size()));
+    if (is_active(Defect::kBitFlips)) data.back() ^= std::byte{1};
+    queue_reply([destination, data = std::move(data),
+                 on_complete = std::move(on_complete)](const Status& status) mutable {
+      copy_into(destination, data);
+      on_complete(status);
+    });
   }
   void write(VolumeId, uint64_t offset, ByteSpan data, Callback<Status> on_complete) override {
     if (!is_active(Defect::kLostWrites)) std::ranges::copy(data, &data_[offset]);
@@ -97,7 +101,8 @@ class LoadHostTest : public testing::Test {
                               std::make_unique<VersionVerifier>(1, kBlockSize, kBlockCount)) {
     LoadStatistics statistics;
     std::atomic<bool> should_stop = false;
-    const LoadContext context{*runtime_, workload_, statistics, should_stop};
+    RequestBuffers buffers;
+    const LoadContext context{*runtime_, workload_, statistics, buffers, should_stop};
     LoadVolume volume{.block_count = kBlockCount, .verifier = std::move(verifier)};
     LoadHost host(context, 0, volume,
                   std::make_unique<MemoryPoolClient>(context, defect, initial_data_));
