@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Map a large volume on real processes, with data that compresses 62 times, and measure the pool.
 
-It needs about 36 bytes of storage per KiB. The pair is temporary. See docs/benchmarks.md.
+It needs about 41 bytes of storage per KiB. The pair is temporary. See docs/benchmarks.md.
 """
 
 import argparse
@@ -35,7 +35,7 @@ WRITER_COUNT = 6
 FILL_STEP_SIZE = 1 << 30
 SHELF_COUNT = 12
 # The fragments, the map and the headroom of 1 TiB need 25 GiB.
-DATA_PER_CAPACITY = 41
+DATA_PER_CAPACITY = 36
 DATA_PER_MAP_CACHE = 1792
 VOLUME = "large"
 DISK = f"pair0-shelf0/{POOL}-data0"
@@ -177,9 +177,11 @@ def measure_rebuild(cluster: Cluster) -> str:
 
 
 def measure_deletion(cluster: Cluster) -> str:
+    # During a giveback, the pool has no owner that could report its logical_bytes.
+    cluster.wait_for_pool(JOB_TIMEOUT_SECONDS, state="online", current_owner=CONTROLLERS[0])
     start_time = time.monotonic()
     cluster.run("volume", "delete", VOLUME, "--purge", "--force")
-    cluster.wait_for_pool(JOB_TIMEOUT_SECONDS, logical_bytes=0)
+    cluster.wait_for_pool(JOB_TIMEOUT_SECONDS, state="online", logical_bytes=0)
     return f"{time.monotonic() - start_time:.1f} s"
 
 

@@ -16,6 +16,7 @@ from testbed import Figures
 HALF_PEAK_LOAD = PEAK_LOAD | {"rate": PEAK_WRITES_PER_SECOND}  # Half of the requests are reads.
 SECTOR_SIZE, PAGE_SIZE = 512, 4096
 LOG_COPY_COUNT = 2
+LOG_BATCH_MEBIBYTES = 4  # The largest batch of a local log.
 PARITY_FACTOR = 1.5  # Of 4+2 stripes.
 COLUMN_SIZE = 51 * PAGE_SIZE  # One disk's part of a full 4+2 stripe.
 # The columns of a block device's stat file (Documentation/block/stat.rst in Linux).
@@ -94,12 +95,30 @@ def saturate_volume(testbed: AgedTestbed, **options: object) -> tuple[JsonObject
     return load.stop() | cores, rates
 
 
+def replay_logged_streams(testbed: AgedTestbed) -> float:
+    """Return the hosts' MiB/s at which fio saturates the device with both logs and the stripes.
+
+    Each log has one synced batch in flight, as a local log has. The flows set the jobs' shares.
+    """
+    log_options = ["--rw=write", "--bs=1M", "--sync=dsync", "--flow=2", *(
+        f"--{option}={LOG_BATCH_MEBIBYTES}"
+        for option in ("iodepth", "iodepth_batch_submit", "iodepth_batch_complete_min"))]
+    third = testbed.pair.volume_size_bytes // 3 // 2**20
+    log, _, _ = run_fio_jobs(
+        testbed, f"--size={third}M", "--name=owner", *log_options,
+        "--name=partner", *log_options, f"--offset={third}M",
+        "--name=stripes", "--rw=write", "--bs=1M", "--iodepth=8", "--flow=3",
+        f"--offset={2 * third}M")
+    return float(log["write"]["bw_bytes"] / 2**20)
+
+
 def measure_streams_beside_fio(testbed: AgedTestbed) -> Figures:
     report, rates = saturate_volume(testbed, **STREAM_LOAD)
     [job] = run_fio_jobs(testbed, "--name=stream", "--rw=write", "--bs=1M", "--iodepth=32")
     mebibytes, fio_mebibytes = report["write"]["mib_per_second"], job["write"]["bw_bytes"] / 2**20
     return {"share of fio after parity (%)": 100 * PARITY_FACTOR * mebibytes / fio_mebibytes,
             "MiB/s": mebibytes, "fio (MiB/s)": fio_mebibytes,
+            "fio with both logs (MiB/s)": replay_logged_streams(testbed),
             "device writes (MiB/s)": rates[WRITE_SECTORS] * SECTOR_SIZE / 2**20
             } | get_cpu_figures(report)
 

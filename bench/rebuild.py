@@ -40,9 +40,14 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def remove_disk(cluster: Cluster) -> None:
+def remove_disk(cluster: Cluster, deletes_file: bool) -> None:
+    """The blocks of a deleted file are freed at the replacement, which stalls the other disks."""
     cluster.run("disk", "fail", DISK)
-    (cluster.directory / f"{DISK}.disk").unlink()
+    path = cluster.directory / f"{DISK}.disk"
+    if deletes_file:
+        path.unlink()
+    else:
+        path.rename(path.with_suffix(f".removed-{path.stat().st_ino}"))
 
 
 def run_job(cluster: Cluster, task: str) -> str:
@@ -77,10 +82,12 @@ def measure_limit(arguments: argparse.Namespace, limit: str) -> None:
         print(f"{limit}:")
         measure_latency(cluster, arguments.rate, None)
         measure_latency(cluster, arguments.rate, "scrub")
-        remove_disk(cluster)
-        measure_latency(cluster, arguments.rate, "rebuild")
-        wait_for_repair(cluster)
-        remove_disk(cluster)
+        for deletes_file in (False, True):
+            remove_disk(cluster, deletes_file)
+            print(f"  the disk's file is {'deleted' if deletes_file else 'moved away'}:", end="")
+            measure_latency(cluster, arguments.rate, "rebuild")
+            wait_for_repair(cluster)
+        remove_disk(cluster, deletes_file=True)
         print(f"  {run_job(cluster, 'rebuild')} without hosts", flush=True)
 
 

@@ -21,11 +21,14 @@ Run = dict[str, JsonObject]  # The results of one step, by machine.
 Rows = Iterator[tuple[str, str]]
 
 
-def format_spread(values: Iterable[float], is_low_worse: bool = False) -> str:
-    """Format the values that half of the machines, 90% of them and the last one reach."""
+def compute_spread(values: Iterable[float], is_low_worse: bool = False) -> list[float]:
+    """Return the values that half of the machines, 90% of them and the last one reach."""
     ordered = sorted(values, reverse=is_low_worse)
-    return " / ".join(format_value(ordered[min(len(ordered) - 1, int(len(ordered) * share))])
-                      for share in (0.5, 0.9, 1))
+    return [ordered[min(len(ordered) - 1, int(len(ordered) * share))] for share in (0.5, 0.9, 1)]
+
+
+def format_spread(values: Iterable[float], is_low_worse: bool = False) -> str:
+    return " / ".join(map(format_value, compute_spread(values, is_low_worse)))
 
 
 def select_role(run: Run, role: str) -> Run:
@@ -127,6 +130,8 @@ def describe_load(run: Run, network_rate: float) -> Rows:
         for percentile in ("p50", "p99") if reports[0][kind]["count"] else ():
             yield f"{kind} {percentile} of a pool, ms", format_spread(
                 report[kind][f"{percentile}_us"] / 1000 for report in reports)
+    median_p99, tail_p99, _ = compute_spread(report["write"]["p99_us"] for report in reports)
+    yield "write p99 of the 90th-percentile pool / the median's", f"{tail_p99 / median_p99:.1f}"
     yield "longest pause of a host, ms", format_spread(
         volume["longest_pause_ms"] for report in reports for volume in report["volumes"])
     if recoveries := [result["recovery_seconds"] for result in run.values()

@@ -7,8 +7,6 @@ source "$(dirname "$0")/common.sh"
 SEQUENCES=("system threads" "sanitizers lint" "unit simulator threads-build model")
 read -ra ALL_STAGES <<<"${SEQUENCES[*]}"
 LOG_DIRECTORY=build/logs
-# In ascending order. Each fails, and has an entry in docs/known-issues.md.
-OPEN_BUG_SEEDS=(1000127 240164206462534)
 
 # Runs a command or a function on the processor time that everything else leaves.
 run_when_idle() (
@@ -33,19 +31,10 @@ run_pytest() {
   /usr/bin/python3 -m pytest -q -r fEX --durations 10 -n "$@"
 }
 
-# Runs $2 seeds, starting with $1, except OPEN_BUG_SEEDS. Further arguments go to the simulator.
+# Runs $2 seeds, starting with $1. Further arguments go to the simulator.
 run_simulator() {
-  local seed first_seed=$1 end_seed=$(($1 + $2)) exit_status=0
-  for seed in "${OPEN_BUG_SEEDS[@]}" "$end_seed"; do
-    ((seed >= first_seed && seed <= end_seed)) || continue
-    if ((seed > first_seed)); then
-      echo "Seeds $first_seed:$seed"
-      run_when_idle build/simulator/pairstore_simulator --seeds "$first_seed:$seed" --jobs "$JOB_COUNT" "${@:3}" ||
-        exit_status=1
-    fi
-    first_seed=$((seed + 1))
-  done
-  return "$exit_status"
+  echo "Seeds $1:$(($1 + $2))"
+  run_when_idle build/simulator/pairstore_simulator --seeds "$1:$(($1 + $2))" --jobs "$JOB_COUNT" "${@:3}"
 }
 
 # Runs the fixed seeds, which must reach the rare branches.

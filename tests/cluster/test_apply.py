@@ -87,6 +87,15 @@ def test_host_that_leaves_its_group_keeps_the_mapping_that_the_file_gives_it(clu
     assert apply_text(cluster, text, *ALL_KINDS).stdout == ""
 
 
+def test_refused_schedule_leaves_the_former_one(cluster):
+    apply_text(cluster, EXAMPLE)
+    result = apply_text(cluster, edit_example(('every = "1h"', 'every = "1s"')), expected_status=1)
+    assert "would keep more than" in result.stderr and result.stdout == ""
+    result = apply_text(cluster, edit_example(('lock = "2d"', 'lock = "200d"')), expected_status=1)
+    assert "max_lock" in result.stderr and "the former one was restored" in result.stderr
+    assert apply_text(cluster, EXAMPLE).stdout == ""
+
+
 def test_empty_file_prunes_no_volume_or_host(cluster):
     apply_text(cluster, EXAMPLE)
     for kind in ("volumes", "hosts"):

@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from cluster.etcd import read_prefix, write_keys
 from harness.api import ApiClient
 from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, SHELVES, STALL_TOLERANT_SETTINGS, Cluster
@@ -162,6 +163,15 @@ def test_measurement_replaces_the_assumed_capacity_and_leaves_no_volume(unstarte
     assert "capacity-probe" not in cluster.run("volume", "list", "--deleted").stdout
     cluster.run_dev("kill", "pair0-b")
     assert "is not measured, because" in str(api.send_request("POST", path, {}, 409))
+
+
+@pytest.mark.extended
+@pytest.mark.timeout(400)
+def test_volume_of_an_interrupted_measurement_is_purged(cluster):
+    name = cluster.create_volume("capacity-probe-0123")
+    write_keys(cluster, {"probe-volumes/pair0-a": name.encode()})
+    wait_until(lambda: not read_prefix(cluster, "probe-volumes/"), "the record is deleted", 300)
+    assert cluster.run_json("volume", "list")["volumes"] == []
 
 
 def test_removal_of_a_dead_pair_explains_how_to_give_it_up(unstarted_cluster):

@@ -1,20 +1,15 @@
 """Moves under Linux's own NVMe/TCP and iSCSI initiators, with `pairstore connect`."""
 
-import contextlib
-
 import pytest
 
-from databases.guest_postgres import GuestPostgres, check_kernel_log
+from databases.guest_postgres import GuestPostgres
 from databases.moving_hosts import (HOST_NAMES, start_moving_host, start_reachable_cluster,
                                     wait_for_path_count)
-from harness.gateway import Gateway
+from databases.pair_replacement import replace_pair_under_load
 from harness.guest_kernel import LINUX_6_1, LINUX_6_12
-from harness.hosts import register_host
 from harness.moves import list_moves, wait_for_awaited_host
-from harness.pairs import list_pair_nodes
 from harness.stock_host import GUEST_TIMEOUT_SECONDS
 from harness.waiting import wait_until
-from harness.writer import VerifyingWriter
 
 pytestmark = [pytest.mark.extended, pytest.mark.timeout(1800)]
 # An emulated guest commits about ten times a second.
@@ -81,38 +76,17 @@ def test_pgbench_through_moves(unstarted_cluster, tmp_path, protocol, kernel_pac
 
 
 def test_pair_is_replaced_under_three_protocols(unstarted_cluster, tmp_path):
-    """It prints each host's longest pause."""
-    with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(start_reachable_cluster(unstarted_cluster, pair_count=2))
-        for subcommand in ("drain", "remove"):
-            cluster.run("pair", subcommand, "pair1")
-        hosts = {protocol: stack.enter_context(
-            start_moving_host(cluster, tmp_path / protocol, protocol, LINUX_6_1))
-            for protocol in HOST_NAMES}
-        for protocol, host in hosts.items():
-            # The idle volume is in the pair's other pool.
-            for name, controller in ((protocol, "pair0-a"), (f"{protocol}-idle", "pair0-b")):
-                cluster.create_volume(name, controller=controller)
-                cluster.run("volume", "map", name, HOST_NAMES[protocol])
-            host.start_connect_service()
-        for protocol, host in hosts.items():
-            host.wait_for_device(f"{protocol}-idle")
-            host.start_load(host.wait_for_device(protocol))
-        nbd_host = register_host(cluster, "nbd-host", cluster.create_volume("nbd"))
-        writer = VerifyingWriter(stack.enter_context(Gateway(nbd_host, ["nbd"])).connect("nbd"))
-        writer.start_load()
+    print("the longest pauses in seconds:", replace_pair_under_load(unstarted_cluster, tmp_path))
 
-        cluster.run("pair", "add", "pair1")
-        print(cluster.run("pair", "drain", "pair0").stdout)
-        cluster.run("pair", "remove", "pair0")
-        cluster.run_dev("kill", *list_pair_nodes("pair0"))
 
-        writer.wait_for_progress()
-        writer.verify_contents()
-        pauses = {"nbd": writer.longest_pause_seconds}
-        for protocol, host in hosts.items():
-            pauses[protocol] = host.verify_load()
-            idle_device = host.wait_for_device(f"{protocol}-idle")
-            host.guest.run(f"dd if=/dev/zero of={idle_device} bs=4k count=1 oflag=direct")
-            check_kernel_log(host.guest.read_console())
-        print("the longest pauses in seconds:", pauses)
+@pytest.mark.parametrize("protocol", ["iscsi", "nvme"])
+def test_host_continues_through_a_resize_of_the_journal(unstarted_cluster, tmp_path, protocol):
+    with (start_reachable_cluster(unstarted_cluster, pair_count=1) as cluster,
+          start_moving_host(cluster, tmp_path, protocol, LINUX_6_1) as host):
+        cluster.run("volume", "map", cluster.create_volume("data"), HOST_NAMES[protocol])
+        host.start_connect_service()
+        host.start_load(host.wait_for_device("data"), writer_count=1)
+        cluster.edit_config("^journal_size = .*", 'journal_size = "64M"')
+        cluster.run("pair", "resize-journal", "pair0")
+        print("the longest pause in seconds:", host.verify_load())
+        assert cluster.get_pool()["journal_size_bytes"] == (32 << 20) - 4096

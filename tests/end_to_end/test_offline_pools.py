@@ -125,6 +125,8 @@ def test_both_controllers_down(cluster, workload, first, second, has_default_tim
     cluster.run_dev("kill", *CONTROLLERS)
     status = cluster.run_json("status", "--timeout", "30s")
     assert [controller["state"] for controller in status["controllers"]] == ["down", "down"]
+    table = cluster.run("status", "--timeout", "30s", expected_status=None).stdout
+    assert "Start both controllers" in table and "in_sync" not in table
     for pool in status["pools"]:
         assert (pool["state"], pool["reason"]) == ("offline", "both controllers are down")
         # A stall before the kill is a hang, after which a later epoch has another owner.

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from harness.api import ApiClient
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.waiting import wait_until
@@ -192,6 +193,20 @@ def test_drain_moves_deleted_volumes_with_their_snapshots_and_mappings(unstarted
     assert (volume["uuid"], volume["reserved"], volume["hosts"][0]["name"]) == (uuid, True, "db1")
     assert read_volume(cluster, "data", len(contents)) == contents
     cluster.run("snapshot", "restore", "data@first", "--yes")
+
+
+def test_removal_of_a_pair_names_its_deleted_volumes(unstarted_cluster):
+    cluster = unstarted_cluster.start("--pairs", 2)
+    contents = write_volume(cluster, cluster.create_volume("data"))
+    # Unlike the command, the route only stops placement, and moves nothing.
+    ApiClient(cluster).send_request("POST", "/v1/pairs/pair0/drain")
+    cluster.run("volume", "delete", "data")
+
+    assert "`pairstore pair add pair0`: data" in cluster.run("pair", "remove", "pair0").stderr
+    assert list_deleted_volumes(cluster) == []
+    cluster.run("pair", "add", "pair0")
+    cluster.run("volume", "undelete", "data")
+    assert read_volume(cluster, "data", len(contents)) == contents
 
 
 def test_clone_is_refreshed_in_its_own_pool_and_in_another(cluster):

@@ -192,3 +192,19 @@ def test_responses_match_the_description(unstarted_cluster, second_cluster):
     for path in ("/v1/remotes", "/v1/replications", "/v1/volumes", "/v1/snapshots", "/v1/status"):
         send_request(east, "GET", path, "")
     send_request(east, "DELETE", "/v1/remotes/{name}", "west")
+
+
+def test_name_of_an_arriving_replica_is_refused_in_other_pools(east, west):
+    write_volume(east, east.create_volume("data"))
+    # The first copy takes minutes at this rate.
+    east.run("replication", "create", "records", "--volume", "data", "--to", "west",
+             "--every", "1h", "--max-bandwidth", "4K")
+    # The replica is in one of the pools. That pool itself refuses the end of the copy.
+    errors = []
+    for controller in CONTROLLERS:
+        result = west.run("volume", "create", "data", "--size", "1M", "--controller", controller,
+                          expected_status=None)
+        errors.append(result.stderr)
+        if result.returncode == 0:
+            west.run("volume", "delete", "data", "--purge")
+    assert any("'records', which is copying a volume named 'data'" in error for error in errors)

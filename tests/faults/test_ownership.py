@@ -82,9 +82,12 @@ def test_giveback_stops_halfway(
     pair.cluster.run("takeover", OWNER)
     pair.restore_redundancy()
     # The destination cannot reserve the disks, and does not know that yet.
+    log_offset = len(pair.cluster.read_log(PARTNER))
     pair.network.partition([OWNER], SHELVES)
-    with subprocess.Popen(pair.cluster.make_command("giveback", OWNER, "--timeout", "3s")):
-        time.sleep(0.3)
+    command = pair.cluster.make_command("giveback", OWNER, "--timeout", "3s")
+    with subprocess.Popen(command) as giveback:
+        wait_until(lambda: "stopped serving" in pair.cluster.read_log(PARTNER)[log_offset:]
+                   or giveback.poll() is not None, "the source has released the pool, or refused")
         if killed_node:
             pair.kill_nodes(killed_node)
             pair.network.heal()

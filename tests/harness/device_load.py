@@ -1,4 +1,6 @@
-"""Verifying load on a block device, for a Guest: python3 -m harness.device_load DEVICE STATUS_FILE
+"""Verifying load on a block device, for a Guest.
+
+    python3 -m harness.device_load DEVICE STATUS_FILE [WRITER_COUNT]
 
 It replaces STATUS_FILE with a JSON object ten times a second. On SIGTERM, it reads everything back.
 """
@@ -44,11 +46,11 @@ def write_status(path: Path, writers: list[VerifyingWriter], **fields: object) -
     temporary_path.rename(path)
 
 
-def run_load(device_path: str, status_path: Path) -> None:
+def run_load(device_path: str, status_path: Path, writer_count: int = WRITER_COUNT) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
     writers = [
         VerifyingWriter(DeviceRegion(device_path, index * REGION_SIZE), REGION_SIZE, seed=index)
-        for index in range(WRITER_COUNT)
+        for index in range(writer_count)
     ]
     try:
         for writer in writers:
@@ -67,4 +69,4 @@ def run_load(device_path: str, status_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    run_load(sys.argv[1], Path(sys.argv[2]))
+    run_load(sys.argv[1], Path(sys.argv[2]), *map(int, sys.argv[3:]))

@@ -48,9 +48,12 @@ def roll_back_pair(cluster: Cluster, pair: str, *further_victims: str) -> None:
 
 def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:
     """Return once the destination serves the volume. slow_pair cannot checkpoint that."""
+    # The move needs a checkpoint of pair1 to be prepared, and then one of pair0 to commit.
+    limit_checkpoints(cluster, "pair1", "1")
     cluster.run("volume", "move", "data", "--to", "pair1-a", "--max-bandwidth", "400K", "--no-wait")
     wait_until(lambda: int(list_moves(cluster)[0]["copied_bytes"]), "the move copies")
     limit_checkpoints(cluster, "pair0", "1")
+    limit_checkpoints(cluster, "pair1", "0")
     wait_until(lambda: bool(list_moves(cluster)[0]["prepared"]), "the move is prepared")
     cluster.run_dev("pause", "manager")
     limit_checkpoints(cluster, "pair0", "0")
@@ -59,8 +62,8 @@ def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:
     limit_checkpoints(cluster, slow_pair, "1")
     cluster.run_dev("resume", "manager")
     wait_until(lambda: str(cluster.run_json("volume", "show", "data")["pool"]) == "pair1-a-pool0")
-    wait_until(lambda: [move["state"] for move in list_moves(cluster)] == ["committed"],
-               "the source has recorded the commit")
+    states = [move["state"] for move in list_moves(cluster)]
+    assert states == ["committed"], states
 
 
 def verify_contents(cluster: Cluster, expected: dict[str, bytes]) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Iterator, Mapping, Optional, Sequence
 
 from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, Cluster, JsonObject
+from harness.device_load import WRITER_COUNT
 from harness.guest import Guest
 from harness.namespace import Namespace
 from harness.waiting import wait_until
@@ -32,9 +33,10 @@ class StockHost(abc.ABC):
     def wait_for_device(self, volume: str) -> str:
         """Return the multipath device of volume, once it has a path to each controller."""
 
-    def start_load(self, device: str) -> None:
+    def start_load(self, device: str, writer_count: int = WRITER_COUNT) -> None:
         self.guest.run(f"""rm -f /run/load.json; cd '{TESTS_DIRECTORY}'
-                           python3 -m harness.device_load {device} /run/load.json 2>/dev/console &
+                           python3 -m harness.device_load {device} /run/load.json {writer_count} \
+                               2>/dev/console &
                            echo $! >/run/load.pid""")
         self.wait_for_progress()
 

@@ -9,9 +9,11 @@ import nbd
 import pytest
 
 from harness.backup import back_up_snapshot
+from harness.cluster import POOL
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.writer import MEBIBYTE
+from monitoring.test_metrics import get_metrics_ports, wait_for_metric
 
 BLOCK_SIZE = 4096
 CONTEXT = "qemu:dirty-bitmap:first"
@@ -122,6 +124,21 @@ def test_unrelated_or_missing_base_is_refused(cluster):
     assert "data@absent" in run_refused_attach("data@first", "--since", "absent")
     cluster.run("snapshot", "create", cluster.create_volume("log") + "@first")
     assert "another volume" in run_refused_attach("data@first", "--since", "log@first")
+
+
+def test_metrics_count_changed_bytes_and_failures(cluster):
+    expected = create_snapshots(cluster)
+    port = get_metrics_ports(cluster)[cluster.get_pool()["current_owner"]]
+    with Gateway(cluster, ["data@second"], "--since", "first") as gateway:
+        assert list_blocks(connect_with_contexts(gateway, CONTEXT)) == expected
+    # The gateway has also compared the last block when it started.
+    wait_for_metric(port, "pool_backup_changed_bytes_total", (len(expected) + 1) * BLOCK_SIZE,
+                    pool=POOL)
+    wait_for_metric(port, "pool_backup_failures_total", 0, pool=POOL)
+    cluster.run("snapshot", "create", cluster.create_volume("log") + "@first")
+    cluster.run("attach", "data@first", "--since", "log@first", "--socket",
+                cluster.directory / "s", expected_status=1)
+    wait_for_metric(port, "pool_backup_failures_total", 1, pool=POOL)
 
 
 def test_chain_of_backups_equals_each_snapshot(cluster, start_gateway, tmp_path):

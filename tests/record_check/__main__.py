@@ -1,6 +1,7 @@
 """Records load over all protocols under seeded faults, and checks the record. See README.md."""
 
 import argparse
+import contextlib
 import shutil
 import signal
 import sys
@@ -10,10 +11,12 @@ import traceback
 from pathlib import Path
 
 from record_check.fault_schedule import FAULTS, inject_faults
-from record_check.isolated_cluster import IsolatedCluster, list_watchdogs
+from record_check.isolated_cluster import IsolatedCluster
 from record_check.mobile_volume import MobileVolume
 from record_check.record_report import check_record
+from record_check.recorded_cluster import ExistingCluster
 from record_check.recording_hosts import PROTOCOLS, RecordingHosts
+from record_check.replicated_volumes import ReplicatedVolumes
 from record_check.static_volumes import StaticVolumes
 
 PRINTED_FINDING_COUNT = 30
@@ -46,6 +49,8 @@ def parse_options():
     add("--mobile", nargs="*", choices=PROTOCOLS, default=PROTOCOLS, metavar="PROTOCOL",
         help="one for each volume that is moved, cloned, restored and resized")
     add("--commands", action="store_true", help="limit, resize, clone, map and rotate under load")
+    add("--replication", action="store_true",
+        help="replicate volumes to a second cluster, and test, promote and reverse them")
     add("--full-pool", action="store_true", help="accept ENOSPC, except on reserved volumes")
     add = parser.add_argument_group("cluster").add_argument
     add("--pairs", type=int, default=2)
@@ -56,13 +61,19 @@ def parse_options():
     add("--set", action="append", default=[], metavar="KEY=TOML_VALUE")
     add("--partner-binary", type=Path, help="the program of each pair's second controller")
     add("--data-directory", default="/dev/shm")
-    return parser.parse_args()
+    add("--cluster-file", type=Path, help="load this running cluster, and inject no node faults")
+    add("--label", default="", help="makes the names of volumes and hosts unique in that cluster")
+    options = parser.parse_args()
+    if options.cluster_file and options.replication:
+        parser.error("--replication needs its own clusters, so it excludes --cluster-file")
+    return options
 
 
 class Run:
-    def __init__(self, cluster):
-        self.cluster, self.options = cluster, cluster.options
-        self.hosts = RecordingHosts(cluster)
+    def __init__(self, sites):
+        self.sites, self.cluster, self.options = sites, sites[0], sites[0].options
+        self.isolated_sites = [site for site in sites if isinstance(site, IsolatedCluster)]
+        self.hosts = RecordingHosts(self.cluster)
         self.is_stopping = threading.Event()
         self.findings, self.rounds, self.mobile_volumes = [], [], []
 
@@ -80,6 +91,10 @@ class Run:
         thread.start()
         return thread
 
+    def throttle_shelves(self, rate):
+        for site in self.isolated_sites:
+            site.control_nodes("throttle", *site.shelves, "--rate", rate)
+
     def record_load(self):
         cluster, options = self.cluster, self.options
         if options.full_pool:
@@ -87,57 +102,83 @@ class Run:
         volumes = StaticVolumes(self.hosts, self.is_stopping)
         volumes.start_load()
         self.mobile_volumes = [
-            MobileVolume(self.hosts, self.is_stopping, f"mobile{index}", protocol)
+            MobileVolume(self.hosts, self.is_stopping, f"mobile{index}{options.label}", protocol)
             for index, protocol in enumerate(options.mobile)]
-        cluster.control_nodes("throttle", *cluster.shelves, "--rate", options.throttle)
-        threads = [self.start_thread(function) for function in (
-            volumes.take_snapshots, *(volume.run_actions for volume in self.mobile_volumes),
-            *[volumes.run_commands] * options.commands,
-            *[volumes.inject_host_faults] * options.host_faults)]
-        threads += [self.start_thread(inject_faults, cluster, pair, self.is_stopping, self.rounds)
-                    for pair in cluster.pairs if options.mode != "none"]
+        functions = [volumes.take_snapshots,
+                     *(volume.run_actions for volume in self.mobile_volumes),
+                     *[volumes.run_commands] * options.commands,
+                     *[volumes.inject_host_faults] * options.host_faults]
+        if options.replication:
+            replicated_volumes = ReplicatedVolumes(*self.sites, self.is_stopping)
+            replicated_volumes.start_load()
+            functions.append(replicated_volumes.run_actions)
+        self.throttle_shelves(options.throttle)
+        cluster.log("the load runs")
+        threads = [self.start_thread(function) for function in functions]
+        if options.cluster_file:
+            threads.append(self.start_thread(cluster.log_pool_changes, self.is_stopping))
+        threads += [self.start_thread(inject_faults, site, pair, self.is_stopping, self.rounds)
+                    for site in self.isolated_sites for pair in site.pairs
+                    if options.mode != "none"]
         self.is_stopping.wait(options.seconds)
         self.is_stopping.set()
         for thread in threads:
             thread.join()
-        cluster.control_nodes("throttle", *cluster.shelves, "--rate", 0)
+        if options.replication:
+            print("Replication:", replicated_volumes.action_counts)
+        self.throttle_shelves(0)
         volumes.stop_load()
 
     def check_pools(self):
-        cluster = self.cluster
-        self.findings += [f"{pool['name']} has lost {pool['lost_bytes']} bytes"
-                          for pool in cluster.query_json("status")["pools"] if pool["lost_bytes"]]
+        for site in self.sites:
+            self.findings += site.list_lost_data()
         if "disk_corruption" not in (self.options.faults or ()):
-            cluster.control_nodes("kill", *list_watchdogs(cluster.controllers))
-            cluster.control_nodes("kill", *cluster.controllers)
-            cluster.get_view().run("check")
+            for site in self.isolated_sites:
+                site.check_disks()
 
     def execute_run(self):
         self.call_checked(self.record_load)
         if not self.findings:
             self.call_checked(self.check_pools)
-        self.cluster.kill_processes()
+        for site in self.sites:
+            site.kill_processes()
         print(f"Faults: {sum(len(entry.names) for entry in self.rounds)}. Moves:",
               {volume.host.name: volume.move_count for volume in self.mobile_volumes})
         self.findings += check_record(self.cluster, self.rounds, self.hosts.killed_client_ids)
-        self.findings += self.cluster.find_crashes()
+        for site in self.isolated_sites:
+            self.findings += site.find_crashes()
+
+    def save_output(self, output_directory):
+        for site in self.sites:
+            site.copy_logs(output_directory / site.directory.relative_to(self.cluster.directory))
+        for path in self.cluster.record_directory.glob("*" if self.findings else "*.txt"):
+            shutil.copy(path, output_directory)
+
+
+def open_sites(stack, directory, options):
+    """Return the clusters, which stack closes."""
+    if options.cluster_file:
+        return [stack.enter_context(ExistingCluster(directory, options))]
+    settings = {"shelf.preallocate": "false", "threads.mode": f'"{options.threads}"',
+                "giveback.stable_period": '"3s"', "store.read_cache_size": '"4M"',
+                **dict(text.split("=", 1) for text in options.set)}
+    sites = [stack.enter_context(IsolatedCluster(directory, options))]
+    if options.replication:
+        sites.append(stack.enter_context(IsolatedCluster(directory / "west", options, sites[0])))
+    for site in sites:
+        site.create_pools(settings)
+    return sites
 
 
 def main():
     options = parse_options()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    settings = {"shelf.preallocate": "false", "threads.mode": f'"{options.threads}"',
-                "giveback.stable_period": '"3s"', "store.read_cache_size": '"4M"',
-                **dict(text.split("=", 1) for text in options.set)}
     with (tempfile.TemporaryDirectory(prefix="record-check-", dir=options.data_directory) as path,
-          IsolatedCluster(Path(path), options) as cluster):
-        cluster.create_pools(settings)
-        run = Run(cluster)
+          contextlib.ExitStack() as stack):
+        run = Run(open_sites(stack, Path(path), options))
         run.execute_run()
         if options.output_directory:
-            shutil.copytree(cluster.directory / "log", options.output_directory, dirs_exist_ok=True)
-            for record_path in cluster.record_directory.glob("*" if run.findings else "*.txt"):
-                shutil.copy(record_path, options.output_directory)
+            run.save_output(options.output_directory)
     for finding in run.findings[:PRINTED_FINDING_COUNT]:
         print("FINDING:", finding)
     print(f"Seed {options.seed}: {len(run.findings)} findings")

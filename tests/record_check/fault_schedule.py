@@ -8,18 +8,23 @@ from record_check.pair_faults import PairFaults
 
 FAULTS = [name.removeprefix("inject_") for name in vars(PairFaults) if name.startswith("inject_")]
 # With a lost shelf, these exceed the redundancy.
-DAMAGING_FAULTS = {"disk_corruption", "journal_corruption"}
+DAMAGING_FAULTS = {"disk_corruption", "journal_corruption", "local_log_corruption"}
+# These change the configuration, and run only if --faults names them.
+MAINTENANCE_FAULTS = {"journal_resize", "shelf_retirement", "key_rotation"}
 # No bound on the pause is promised for these, or they do nothing alone.
 OVERLAP_FAULTS = {"slow_shelves", "power_loss", "double_crash", "giveback", "scrub"}
 # A round has at most one of these, as its first fault.
 ERASING_FAULTS = {"empty_shelf", "disk_replacement", "empty_controller"}
-JOURNAL_LOSING_FAULTS = {"power_loss", "controller_power_loss", "rolling_failure"}
+JOURNAL_LOSING_FAULTS = {"power_loss", "controller_power_loss", "rolling_failure",
+                         "journal_resize"}
 
 FaultRound = collections.namedtuple("FaultRound", "pair start_seconds end_seconds names")
 
 
 def list_default_faults(mode):
-    excluded = DAMAGING_FAULTS | (set() if mode == "overlap" else OVERLAP_FAULTS)
+    excluded = DAMAGING_FAULTS | MAINTENANCE_FAULTS
+    if mode != "overlap":
+        excluded |= OVERLAP_FAULTS
     return [name for name in FAULTS if name not in excluded]
 
 
@@ -57,7 +62,7 @@ def inject_faults(cluster, pair, is_stopping, rounds):
         names = run_round(faults, cluster.options)
         cluster.control_nodes("resume", *nodes)
         cluster.start_nodes(*nodes)
-        faults.replace_disks()
+        faults.run_final_steps()
         is_redundant = cluster.poll_redundancy(pair)
         rounds.append(FaultRound(pair, start_seconds, cluster.get_elapsed_seconds(), names))
         assert is_redundant, (f"{pair} is not redundant after {names}:\n"

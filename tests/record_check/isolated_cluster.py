@@ -2,12 +2,11 @@
 
 import ctypes
 import itertools
-import json
 import os
 import secrets
 import signal
 import subprocess
-import time
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,16 +16,11 @@ from harness.fixtures import CRASH_PATTERN
 from harness.journal_loss import list_controllers
 from harness.network import Network, Subnet
 from harness.redundancy import is_redundant
-from harness.waiting import poll_until, wait_until
+from harness.waiting import poll_until
+from record_check.recorded_cluster import HOST_MACHINES, OPERATOR_MACHINE, RecordedCluster
 
-HOST_MACHINES = ("h0", "h1", "h2", "h3")
-OPERATOR_MACHINE = "operator"
 PR_SET_CHILD_SUBREAPER = 36
 STATE_INDEX, PARENT_INDEX, EXIT_CODE_INDEX = 0, 1, 49  # In /proc/PID/stat, after the name.
-
-
-def get_time_us():
-    return time.monotonic_ns() // 1000
 
 
 def list_watchdogs(controllers):
@@ -60,78 +54,37 @@ class FaultNetwork(Network):
         return lambda: run_nft(f"delete table {table}")
 
 
-class IsolatedCluster:
-    """As a context manager, it kills its nodes and its further processes on exit."""
+class IsolatedCluster(RecordedCluster):
+    """With first_site, it is a further cluster of one pair in the network of that one."""
 
-    def __init__(self, directory, options):
+    def __init__(self, directory, options, first_site=None):
+        super().__init__(directory, options, first_site)
         ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # Keeps the exit statuses.
-        self.directory, self.options = directory, options
-        self.record_directory = directory / "records"
-        self.record_directory.mkdir()
-        (directory / "log").mkdir()
-        self.origin_us = get_time_us()
-        self.append_event(f"origin {self.origin_us}")
-        self.pairs = [f"pair{index}" for index in range(options.pairs)]
+        self.is_first_site, self.config_lock = first_site is None, threading.Lock()
+        all_pairs = [f"pair{index}" for index in range(options.pairs + options.replication)]
+        self.pairs = all_pairs[options.pairs:] if first_site else all_pairs[:options.pairs]
         self.controllers = [name for pair in self.pairs for name in list_controllers(pair)]
         self.shelves = [name for pair in self.pairs for name in self.list_shelves(pair)]
         self.pools = [f"{name}-pool0" for name in self.controllers]
         self.binaries = dict.fromkeys(self.controllers[1::2], options.partner_binary or BINARY)
-        self.network = FaultNetwork(
-            [*self.controllers, *self.shelves, *HOST_MACHINES, OPERATOR_MACHINE])
-        self.processes = []
-
-    def __enter__(self):
-        return self
+        self.all_controllers = [name for pair in all_pairs for name in list_controllers(pair)]
+        self.network = first_site.network if first_site else FaultNetwork([
+            *self.all_controllers,
+            *(name for pair in all_pairs for name in self.list_shelves(pair)),
+            *HOST_MACHINES, OPERATOR_MACHINE])
 
     def __exit__(self, *exception_info):
         self.kill_processes()
-        self.network.close()
+        if self.is_first_site:
+            self.network.close()
 
     def list_shelves(self, pair):
         return [f"{pair}-shelf{index}" for index in range(self.options.shelves)]
-
-    def get_elapsed_seconds(self):
-        return (get_time_us() - self.origin_us) / 1e6
-
-    def append_event(self, line):
-        with (self.record_directory / "events.txt").open("a") as file:
-            file.write(line + "\n")
-
-    def log(self, text):
-        self.append_event(f"# {self.get_elapsed_seconds():8.3f} {time.strftime('%T')} {text!r}")
 
     def get_view(self, machine=OPERATOR_MACHINE, host_file=None):
         return Cluster(self.directory, binary=self.binaries.get(machine, BINARY),
                        command_prefix=self.network.machines[machine].command_prefix,
                        host_file=host_file, compression=None)
-
-    def attempt_command(self, *arguments):
-        """Return the error message, which is empty after a success."""
-        result = self.get_view().run(*arguments, expected_status=None)
-        error = result.returncode and (result.stderr.strip() or f"status {result.returncode}")
-        self.log(f"{' '.join(map(str, arguments))}: {error or 'done'}")
-        return error or ""
-
-    def repeat_command(self, *arguments, final_errors=()):
-        """Repeat a command until it succeeds or fails with one of final_errors, and return that."""
-        def get_final_error():
-            error = self.attempt_command(*arguments)
-            return [error] if not error or any(text in error for text in final_errors) else None
-
-        return wait_until(get_final_error, f"{arguments} succeeds", 150, interval=1)[0]
-
-    def query_json(self, *arguments):
-        def get_output():
-            result = self.get_view().run(*arguments, "--json", expected_status=None)
-            return result.returncode == 0 and result.stdout
-
-        return json.loads(wait_until(get_output, f"{arguments} succeeds", 150, interval=0.5))
-
-    def start_process(self, command, log_name, environment=None):
-        with (self.directory / "log" / f"{log_name}.log").open("ab") as log_file:
-            process = subprocess.Popen(command, stdout=log_file, stderr=log_file, env=environment)
-        self.processes.append(process)
-        return process
 
     def format_pair(self, pair):
         get_address = self.network.get_address
@@ -144,6 +97,8 @@ class IsolatedCluster:
                         f'nvme_address = "{address}:4420"', f'iscsi_address = "{address}:3260"')
             yield from ("[[pairs.pools]]", f'name = "{name}-pool0"', f'home_owner = "{name}"',
                         f'capacity = "{self.options.capacity}"')
+            if "shelf_retirement" in (self.options.faults or ()):  # Fewer shelves must suffice.
+                yield f'data_disk_size = "{self.options.capacity}"'
         for name in self.list_shelves(pair):
             yield from ("[[pairs.shelves]]", f'name = "{name}"',
                         f'address = "{get_address(name)}:7000"')
@@ -154,20 +109,28 @@ class IsolatedCluster:
             (self.directory / name).touch(mode=0o600)
             (self.directory / name).write_text(secrets.token_hex())
         address = self.network.get_address(OPERATOR_MACHINE)
+        port = 7500 if self.is_first_site else 7600
         (self.directory / "cluster.toml").write_text("\n".join([
             "version = 1", f'uuid = "{uuid.uuid4()}"', 'secret_file = "secret"', 'key_file = "key"',
             *(f"{key} = {value}" for key, value in settings.items()),
-            "[[managers]]", 'name = "manager"', f'address = "{address}:7500"',
-            "[[etcd]]", 'name = "etcd"', f'address = "{address}:7510"',
+            "[[managers]]", 'name = "manager"', f'address = "{address}:{port}"',
+            "[[etcd]]", 'name = "etcd"', f'address = "{address}:{port + 10}"',
             *(line for pair in self.pairs for line in self.format_pair(pair)), ""]))
         self.get_view().run("certificates", "create")
-        for name, machine in self.network.machines.items():
-            subprocess.run([*machine.command_prefix, "mount", "--bind", self.renew_boot_id(name),
-                            "/proc/sys/kernel/random/boot_id"], check=True)
+        other_machines = [*HOST_MACHINES, OPERATOR_MACHINE] * self.is_first_site
+        for name in (*self.controllers, *self.shelves, *other_machines):
+            subprocess.run([*self.network.machines[name].command_prefix, "mount", "--bind",
+                            self.renew_boot_id(name), "/proc/sys/kernel/random/boot_id"],
+                           check=True)
         self.start_nodes(*self.controllers, *self.shelves, "etcd", "manager")
         self.get_view().run("pool", "create", *self.pairs)
         self.start_nodes(*list_watchdogs(self.controllers))
         assert all(self.poll_redundancy(pair) for pair in self.pairs), "a new pair is degraded"
+
+    def set_journal_size(self, pair, size):
+        self.log(f"the journal_size of {pair} is {size}")
+        with self.config_lock:
+            self.get_view().edit_config(f'^(name = "{pair}"\njournal_size = ).*', rf'\1"{size}"')
 
     def renew_boot_id(self, machine):
         path = self.directory / f"{machine}.boot_id"
@@ -208,6 +171,12 @@ class IsolatedCluster:
 
         return poll_until(is_pair_redundant, self.options.recovery_timeout, interval=0.3)
 
+    def check_disks(self):
+        """Kill the controllers, and run `pairstore check`."""
+        self.control_nodes("kill", *list_watchdogs(self.controllers))
+        self.control_nodes("kill", *self.controllers)
+        self.get_view().run("check")
+
     def find_crashes(self):
         """Return the log lines of crashes, and the processes that a fault signal has ended."""
         crashes = [f"{name}: {line}" for name, log in self.get_view().read_logs().items()
@@ -225,8 +194,6 @@ class IsolatedCluster:
                           if number > 0 and number not in (signal.SIGKILL, signal.SIGTERM)]
 
     def kill_processes(self):
-        for process in self.processes:
-            process.kill()
-            process.wait()
+        super().kill_processes()
         self.control_nodes("kill", *list_watchdogs(self.controllers))
         self.control_nodes("kill", *self.controllers, *self.shelves, "etcd", "manager")

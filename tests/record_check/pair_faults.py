@@ -1,7 +1,10 @@
 """The faults of one pair. Each inject_* method starts one, and returns a function that ends it."""
 
 import contextlib
+import functools
+import os
 import random
+import secrets
 import shutil
 import signal
 import subprocess
@@ -11,9 +14,14 @@ import time
 from harness.journal_loss import list_controllers
 from harness.network import Subnet, change_queue
 from harness.units import BLOCK_SIZE, MIB
-from record_check.isolated_cluster import HOST_MACHINES, OPERATOR_MACHINE, list_watchdogs
+from harness.waiting import poll_until
+from record_check.isolated_cluster import list_watchdogs
+from record_check.recorded_cluster import HOST_MACHINES
 
 LOSS_PERCENTAGES = (2, 20, 30, 50, 70)
+JOURNAL_SIZES = ("8M", "16M", "24M", "32M", "64M")
+RESIZE_INTERRUPTIONS = ("controller_crash", "double_crash", "controller_power_loss", "power_loss",
+                        "machine_hang", "controller_isolation", "link_cut", "shelf_crash")
 
 
 def repeat_step(step, seed):
@@ -35,7 +43,8 @@ class PairFaults:
         self.random = random.Random(f"{cluster.options.seed} {pair}")
         self.is_overlapping = cluster.options.mode == "overlap"
         self.controllers, self.shelves = list_controllers(pair), cluster.list_shelves(pair)
-        self.old_journals, self.failed_disks = {}, []
+        self.old_journals, self.command_threads = {}, []
+        self.final_steps = {}  # By subject. They need every node, so they follow the round.
 
     def choose_controller(self):
         return self.random.choice(self.controllers)
@@ -45,8 +54,7 @@ class PairFaults:
 
     def choose_isolation(self, machine=None):
         machine = machine or self.choose_controller()
-        machines = [*self.controllers, *self.shelves, *HOST_MACHINES, OPERATOR_MACHINE]
-        return [machine], [name for name in machines if name != machine]
+        return [machine], [name for name in self.cluster.network.machines if name != machine]
 
     def choose_route(self):
         controller, partner = self.random.sample(self.controllers, 2)
@@ -85,6 +93,7 @@ class PairFaults:
         thread = threading.Thread(target=self.cluster.attempt_command,
                                   args=(*arguments, "--timeout", "20s"))
         thread.start()
+        self.command_threads.append(thread)
         return lambda: thread.join(3 if self.is_overlapping else None)
 
     def get_journal_path(self, controller):
@@ -100,6 +109,8 @@ class PairFaults:
         self.cluster.log(f"{controller} loses {fraction} of its journal pages")
         with (contextlib.suppress(FileNotFoundError),
               self.get_journal_path(controller).open("r+b") as file):
+            if (size := file.seek(0, os.SEEK_END)) != len(old_contents):  # It has been resized.
+                old_contents = bytes(size)
             for offset in range(0, len(old_contents), BLOCK_SIZE):
                 is_header = offset % (len(old_contents) // len(self.controllers)) == 0
                 if self.random.random() < fraction and not is_header:
@@ -124,11 +135,15 @@ class PairFaults:
                 file.seek(self.random.randrange(first_offset, path.stat().st_size - length))
                 file.write(self.random.randbytes(length))
 
-    def replace_disks(self):
-        while self.failed_disks:
-            # A shelf that restarts creates the deleted file, which is rebuilt without a command.
-            self.cluster.repeat_command("disk", "replace", self.failed_disks.pop(),
-                                        final_errors=["is in service"])
+    def add_final_command(self, *arguments, final_errors=()):
+        self.final_steps[arguments] = functools.partial(self.cluster.repeat_command, *arguments,
+                                                        final_errors=final_errors)
+
+    def run_final_steps(self):
+        while self.final_steps and self.command_threads:
+            self.command_threads.pop().join()
+        for subject in list(self.final_steps):
+            self.final_steps.pop(subject)()
 
     def inject_controller_crash(self):
         return self.kill_nodes(self.choose_controller())
@@ -192,7 +207,9 @@ class PairFaults:
         path = self.random.choice(sorted((self.cluster.directory / shelf).glob("*-data*.disk")))
         if not self.cluster.attempt_command("disk", "fail", f"{shelf}/{path.stem}"):
             path.unlink()
-            self.failed_disks.append(f"{shelf}/{path.stem}")
+            # A shelf that restarts creates the deleted file, which is rebuilt without a command.
+            self.add_final_command("disk", "replace", f"{shelf}/{path.stem}",
+                                   final_errors=["is in service"])
         return lambda: None
 
     def inject_disk_corruption(self):
@@ -204,6 +221,12 @@ class PairFaults:
     def inject_journal_corruption(self):
         self.overwrite_bytes(self.get_journal_path(self.choose_controller()), 0,
                              count=self.random.choice([20, 300]), length=1)
+        return lambda: None
+
+    def inject_local_log_corruption(self):
+        """Always of the same controller, so that the other one keeps a copy."""
+        for path in (self.cluster.directory / self.controllers[0]).glob("*-pool0.log"):
+            self.overwrite_bytes(path, 0, count=self.random.choice([20, 3000]), length=1)
         return lambda: None
 
     def inject_controller_isolation(self):
@@ -218,6 +241,11 @@ class PairFaults:
     def inject_link_cut(self):
         return self.cut_routes(self.controllers[:1], self.controllers[1:],
                                self.random.choice([[Subnet.LINK], list(Subnet)]))
+
+    def inject_other_pairs_cut(self):
+        """Interrupts moves and replication."""
+        others = [name for name in self.cluster.all_controllers if name not in self.controllers]
+        return self.cut_routes(self.controllers, others) if others else lambda: None
 
     def inject_shelf_network_cut(self):
         shelves = self.random.sample(self.shelves, self.random.randint(1, len(self.shelves)))
@@ -327,7 +355,44 @@ class PairFaults:
         return self.start_command("giveback", self.choose_controller())
 
     def inject_rolling_restart(self):
-        return self.start_command("rolling-restart")
+        return self.start_command("rolling-restart", *self.random.choice([[], ["--all"]]))
+
+    def inject_journal_resize(self):
+        """A further fault follows soon after a pool has stopped for the resize."""
+        def count_stops():
+            return sum(self.cluster.get_view().read_log(name).count("the journal is resized")
+                       for name in self.controllers)
+
+        command = ("pair", "resize-journal", self.pair, "--ignore-host-paths")
+        if command in self.final_steps:
+            return lambda: None
+        self.cluster.set_journal_size(self.pair, self.random.choice(JOURNAL_SIZES))
+        self.add_final_command(*command)
+        stop_count, wait_for_command = count_stops(), self.start_command(*command)
+        poll_until(lambda: count_stops() > stop_count or not self.command_threads[-1].is_alive(),
+                   timeout=20, interval=0.01)
+        time.sleep(self.random.choice([0, 0, 0.03, 0.06, 0.1, 0.2]))
+        name = self.random.choice(RESIZE_INTERRUPTIONS)
+        self.cluster.log(f"{self.pair}: {name} during the resize")
+        end_fault = getattr(self, f"inject_{name}")()
+        return lambda: (end_fault(), wait_for_command())
+
+    def inject_shelf_retirement(self):
+        self.add_final_command("disk", "add-shelf", shelf := self.choose_shelf())
+        self.cluster.attempt_command("disk", "retire-shelf", shelf, "--no-wait")
+        return lambda: None
+
+    def inject_key_rotation(self):
+        """Only the first pair rotates the key, which all pairs share."""
+        if self.pair != self.cluster.pairs[0]:
+            return lambda: None
+        path = self.cluster.directory / "key.new"
+        if not path.exists():
+            path.touch(mode=0o600)
+            path.write_text(secrets.token_hex())
+            self.add_final_command("key", "rotate")
+            self.final_steps[path] = functools.partial(path.rename, path.with_suffix(""))
+        return self.start_command("key", "rotate")
 
     def inject_scrub(self):
         self.cluster.attempt_command("disk", "scrub", f"{self.choose_controller()}-pool0")

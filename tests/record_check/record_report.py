@@ -34,7 +34,7 @@ def list_longest_pauses(clients, rounds):
                 f"{'+'.join(entry.names)} at {entry.start_seconds:.0f} s" for entry in rounds
                 if entry.start_seconds < start_second + 1 + seconds
                 and start_second < entry.end_seconds
-                and client["history"].startswith((entry.pair, "mobile")))
+                and client["history"].startswith((entry.pair, "mobile", "replicated")))
             description = (f"{seconds:.1f} s from {start_second} s, {client['protocol']} client "
                            f"{client['id']} of {client['history']}: {', '.join(faults)}")
             pauses[faults] = max(pauses.get(faults, (0, "")), (seconds, description))
@@ -45,6 +45,7 @@ def check_record(cluster, rounds, killed_client_ids):
     """Return the findings."""
     result = subprocess.run([BUILD_DIRECTORY / "check_record", cluster.record_directory],
                             stdout=subprocess.PIPE)
+    (cluster.record_directory / "report.txt").write_bytes(result.stdout)
     report = json.loads(result.stdout)
     clients, findings = report["clients"], report["violations"]
     print_counts(clients, cluster.controllers)

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import socket
 import subprocess
 import tomllib
 from pathlib import Path
@@ -13,7 +14,7 @@ from harness.client_processes import is_listening
 from harness.cluster import BUILD_DIRECTORY
 from harness.units import MIB
 from harness.waiting import wait_until
-from record_check.isolated_cluster import HOST_MACHINES, OPERATOR_MACHINE, get_time_us
+from record_check.recorded_cluster import HOST_MACHINES, OPERATOR_MACHINE, get_time_us
 
 PROTOCOLS = ("native", "nbd", "nvme", "iscsi")
 SECTOR_SIZE = 512
@@ -61,11 +62,17 @@ class Client:
         assert exit_status == 0, f"client {self.id} of {self.volume} exited with {exit_status}"
 
 
+def resolve_address(address):
+    name, port = address.split(":")
+    return f"{socket.gethostbyname(name)}:{port}"
+
+
 class RecordingHosts:
+    _client_ids = itertools.count(1)  # Two sites share one record.
+
     def __init__(self, cluster):
         self.cluster, self.options = cluster, cluster.options
         self.killed_client_ids = set()
-        self._client_ids = itertools.count(1)
         self._portals = {"nvme": {}, "iscsi": {}}  # The target of each address.
         self._random = random.Random(self.options.seed)
 
@@ -126,7 +133,8 @@ class RecordingHosts:
             paths = [(address, *(paths[0][1:] if host.protocol == "nvme" else (target, ANY_LUN)))
                      for address, target in portals.items()]
         path = self.get_path(host, "paths")
-        path.write_text("".join("{} {} {}\n".format(*entry) for entry in paths))
+        path.write_text("".join(f"{resolve_address(address)} {target} {unit}\n"
+                                for address, target, unit in paths))
         return path
 
     def start_client(self, host, volume, is_mobile=False, **load_options):

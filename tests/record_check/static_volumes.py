@@ -26,7 +26,7 @@ class StaticVolumes:
 
     def create_volume(self, controller, kind, generator):
         is_reserved = kind == "nbd" and self.options.full_pool
-        name = f"{controller}-{'reserved' if is_reserved else kind}"
+        name = f"{controller}{self.options.label}-{'reserved' if is_reserved else kind}"
         size_mib = 2 if is_reserved else generator.choice(self.options.sizes)
         volume = Volume(name, size_mib * MIB + SECTOR_SIZE * generator.choice([0, 0, 3]), name)
         self.hosts.create_volume(volume, "--controller", controller,
@@ -42,7 +42,7 @@ class StaticVolumes:
     def start_load(self):
         generator, mappings = self.make_generator("volumes"), []
         # Each gateway serves a volume of every pool.
-        gateway_hosts = {kind: self.hosts.create_host(f"gateway-{kind}", "nbd")
+        gateway_hosts = {kind: self.hosts.create_host(f"gateway{self.options.label}-{kind}", "nbd")
                          for kind in ("shared", "nbd")}
         for controller, kind in itertools.product(self.cluster.controllers, ("shared", *PROTOCOLS)):
             volume = self.create_volume(controller, kind, generator)
@@ -143,7 +143,7 @@ class StaticVolumes:
         self.map_volume(host, volume)
 
     def clone_volume(self, host, volume, number):
-        clone = dataclasses.replace(volume, name=f"clone{number}")
+        clone = dataclasses.replace(volume, name=f"clone{number}{self.options.label}")
         if not self.hosts.record_snapshot(clone.name, "volume", "clone", clone.name,
                                           "--from", volume.name):
             return

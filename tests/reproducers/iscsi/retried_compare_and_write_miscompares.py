@@ -9,14 +9,15 @@ holds the lock.
 """
 
 import threading
-import time
 
 from harness.cluster import WATCHDOGS
+from harness.gateway import Gateway
 from harness.iscsi_clients import GOOD, IscsiHost, Session, make_block_cdb
 from harness.log_damage import OWNER, PARTNER, VOLUME
 from harness.packet_filter import drop_packets
 from harness.reproducer import IS_CONTROL, run_script, start_manual_cluster
 from harness.units import SECTOR_SIZE
+from harness.waiting import wait_until
 
 MISCOMPARE = 0xE
 COMPARE_AND_WRITE_CDB = make_block_cdb(0x89, 0, SECTOR_SIZE)
@@ -44,7 +45,11 @@ def run_case():
         port = lun["portals"][0].rsplit(":", 1)[1]
         with drop_packets(f"tcp {'dport' if IS_CONTROL else 'sport'} {port}"):
             threading.Thread(target=send_original, daemon=True).start()
-            time.sleep(0.2)
+            if not IS_CONTROL:
+                with Gateway(cluster, [VOLUME], "--read-only") as gateway:
+                    handle = gateway.connect(VOLUME)
+                    wait_until(lambda: handle.pread(SECTOR_SIZE, 0)[:1] == b"1",
+                               "the original is committed")
             cluster.run_dev("kill", WATCHDOGS[0], OWNER)
             cluster.wait_for_pools(state="online", current_owner=PARTNER)
             response = partner_session.execute_after_attentions(

@@ -17,7 +17,6 @@ from harness.pairs import delete_pair_from_cluster_file
 from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.units import MIB
 
-# The copy takes about 7 s, in which start_move_and_wait_for_commit() must limit the checkpoints.
 VOLUME_SIZE = 3 * MIB
 
 

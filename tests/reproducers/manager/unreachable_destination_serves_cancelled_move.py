@@ -21,7 +21,6 @@ from harness.reproducer import IS_CONTROL, run_script, start_cluster
 from harness.units import MIB
 
 MANAGER_GROUP_ID = 64123
-# The copy takes about 7 s, in which start_move_and_wait_for_commit() must limit the checkpoints.
 VOLUME_SIZE = 3 * MIB
 
 

@@ -14,7 +14,7 @@ import time
 
 import nbd
 
-from harness.cluster import SHELVES
+from harness.cluster import SHELF_LOG_SETTINGS, SHELVES
 from harness.gateway import Gateway
 from harness.log_damage import OWNER, VOLUME
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
@@ -64,7 +64,8 @@ def use_journal_reserve(cluster):
 
 
 def run_case():
-    with start_manual_cluster(journal_size="8M") as cluster:
+    # Only the disk log pads each command to a block.
+    with start_manual_cluster(SHELF_LOG_SETTINGS, journal_size="8M") as cluster:
         cluster.create_volume("bulk")
         cluster.run("volume", "create", VOLUME, "--size", "4M", "--controller", OWNER, "--shared")
         host = NvmeInitiator(cluster, "db1")
