@@ -1,7 +1,7 @@
 # The speed of one iSCSI session
 
 The target is five times tgt. A first run with libiscsi at depth 32 gave 2.2 times for writes and 3.0 for reads.
-Each row is one run on a shared, busy VM. [performance.md](../docs/performance.md#iscsi) has repeated runs.
+Each row is one run on a shared, busy VM. [7290](7290-figures-of-earlier-builds.md#iscsi) has repeated runs.
 
 | Initiator and depth | Thousand writes/s | Thousand reads/s | tgt's writes | tgt's reads |
 |---|---|---|---|---|

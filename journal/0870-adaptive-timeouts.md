@@ -3,7 +3,7 @@
 ## Problem
 
 With fixed timeouts, `bench/detection.py quiet` paused hosts for 363 ms at a hang and 1,090 ms at a silent node or a cut link
-(one trial each). The targets are 200 and 300 ms. [Performance](../docs/performance.md#detection) has the results.
+(one trial each). The targets are 200 and 300 ms. [Performance](7290-figures-of-earlier-builds.md#detection) has the results.
 
 ## Transport
 

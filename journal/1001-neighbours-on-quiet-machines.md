@@ -2,7 +2,7 @@
 
 ## Problem
 
-`bench/neighbours.py` had run only on an overloaded VM, and with half of the known neighbours. The [figures](../docs/performance.md#a-database-beside-its-neighbours) are from
+`bench/neighbours.py` had run only on an overloaded VM, and with half of the known neighbours. The [figures](7290-figures-of-earlier-builds.md#a-database-beside-its-neighbours) are from
 otherwise idle VMs. Most of the work was to get a p99 alone that means something.
 
 ## The benchmark

@@ -80,7 +80,7 @@ Each cell lists runs 1, 2 and 3. The pair is deployed unless the row says otherw
 | A survivor at peak | 12.5 | 5.9 | 4.0 |
 
 The next rows are from a second VM and **a slightly earlier build**. It had no [encoder threads](../docs/store.md#encoder-threads), and its gateway used
-[I/O threads](../docs/performance.md#nbd) by default. The host was heavily contended during the rows for depth 1, and for NBD and PostgreSQL on tmpfs.
+[I/O threads](7290-figures-of-earlier-builds.md#nbd) by default. The host was heavily contended during the rows for depth 1, and for NBD and PostgreSQL on tmpfs.
 
 | Figure | f8caeae | That build | Target | Result |
 |---|---|---|---|---|

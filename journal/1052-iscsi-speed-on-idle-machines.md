@@ -20,5 +20,5 @@ Each cell has thousand writes/s and reads/s of one session.
 
 `threads.mode = "never"` gains 26% to 43% for one session's writes, and loses 19% to 38% of its reads, so the default stays. The target's code was not changed.
 
-Three alternating runs on a second VM are in [performance.md](../docs/performance.md#iscsi). Its host was contended, tgt fell to a third of the rate above, and the pair fell further:
+Three alternating runs on a second VM are in [7290](7290-figures-of-earlier-builds.md#iscsi). Its host was contended, tgt fell to a third of the rate above, and the pair fell further:
 a request crosses more threads, and each can wait for the host. Check the steal time in `/proc/stat` before a series.

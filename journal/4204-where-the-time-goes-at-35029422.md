@@ -1,6 +1,6 @@
 # Where the time goes at 35029422
 
-[performance.md](../docs/performance.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs. Each cell is the median CPU time per request in µs, polling included,
+[7290](7290-figures-of-earlier-builds.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs. Each cell is the median CPU time per request in µs, polling included,
 and the busy share of the busiest such thread. Threads that were at most 5% busy are omitted.
 
 | Threads | Survivor's capacity, 6cec25df | 35029422 | One volume's reads, 6cec25df | 35029422 | Its writes, 6cec25df | 35029422 |

@@ -57,5 +57,5 @@ destroy the other. In the other, the command timed out behind an automatic attem
 ## The default
 
 [The guarantees](../docs/guarantees.md#with-local-logs) list six double failures that get worse, and one that gets better. The worst is two destroyed devices within a checkpoint
-of each other, which loses up to a journal of writes where the disk log loses none. The brief's design has that limit too, but a pool must not acquire it by an upgrade. So the
+of each other, which loses up to a journal of writes where the disk log loses none. The design that the project models has that limit too, but a pool must not acquire it by an upgrade. So the
 setting is off. Whether new clusters should get it depends on runs on separate machines, which have not been made.

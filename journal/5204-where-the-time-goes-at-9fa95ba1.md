@@ -1,6 +1,6 @@
 # Where the time goes at 9fa95ba1
 
-[performance.md](../docs/performance.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs, on a Zen 3 VM with 32 vCPUs.
+[7290](7290-figures-of-earlier-builds.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs, on a Zen 3 VM with 32 vCPUs.
 
 ## The limit
 

@@ -4,7 +4,7 @@
 
 Replication, promotion, test clones and reversal work end to end ([5500](5500-replicas-are-published-staging-volumes.md)). Moves use the same copier ([5501](5501-moves-are-copied-by-the-controller.md)).
 PostgreSQL starts at the second site after the loss of the first, in `tests/databases/test_postgres.py`. `tests/simulation/replication` has the seeded fault test.
-[docs/performance.md](../docs/performance.md#replication) has the figures.
+[docs/performance.md](7290-figures-of-earlier-builds.md#replication) has the figures.
 
 | Target | Result |
 |---|---|

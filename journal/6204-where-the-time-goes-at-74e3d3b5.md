@@ -1,6 +1,6 @@
 # Where the time goes at 74e3d3b5
 
-[performance.md](../docs/performance.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs, on a Zen 3 VM with 32 vCPUs, tmpfs and polling threads.
+[7290](7290-figures-of-earlier-builds.md#peak-load-on-full-pools) has the method and the rates of these three alternating runs, on a Zen 3 VM with 32 vCPUs, tmpfs and polling threads.
 
 ## The limit
 

@@ -77,7 +77,7 @@ An independent check found no lost data, and three smaller faults:
 
 ## Data size
 
-[store.md](../docs/store.md#scale-on-real-processes) compares 100 GiB with 464 GiB. **1 TiB was not reached:** the shared machine gave the fill 270 to 450 MiB/s, and it had to stop for other work.
+A first run compared 100 GiB with 464 GiB ([7403](7403-one-tebibyte.md) has its table, and the run with 1 TiB). **1 TiB was not reached:** the shared machine gave the fill 270 to 450 MiB/s, and it had to stop for other work.
 The owner's loop took 45 s of CPU for about 90 GiB, so an idle machine should need about 10 minutes.
 
 The pause and the cold reads do not grow, and the rebuild grows with the stored bytes. Two things grew faster, in single runs under different load, and neither is explained:

@@ -43,7 +43,7 @@ The source refuses every write after the commit. The new case is a write that a 
 counts as a new epoch of that host's paths: iSCSI needs an answered ping or status, and NVMe an answered ANA event. Without either rule, `DestinationRefusesAWriteFromBeforeTheCutover` fails.
 
 The history of COMPARE AND WRITE cannot move, because its digests are of ciphertext. The first four attempts of a cutover wait until it is empty. An entry of a lost connection can stay for good, so the move then fails.
-The first version went on instead, and a retry in the destination would have got MISCOMPARE. Only `--ignore-host-paths` still does that.
+The first version went on instead, and a retry in the destination would have got MISCOMPARE. The second still did with `--ignore-host-paths`, or once the host was unmapped. Now only the host's logout or deletion ends the wait.
 
 ## Who is waited for
 
@@ -52,7 +52,7 @@ disconnected in order, which is the set that used to refuse it, and names them. 
 
 ## Measurements
 
-[The manual](../docs/moving-volumes.md#effect-on-hosts) has the pauses, from CPUs 0 to 7 of a 32-core VM at a load average of 130 to 150. No quiet machine was used. The longest writes in milliseconds, in order, were:
+`bench/move_pause.py` ran on CPUs 0 to 7 of a 32-core VM at a load average of 130 to 150. No quiet machine was used. The longest writes in milliseconds, in order, were:
 
 | Protocol | Eight moves |
 |---|---|
@@ -71,7 +71,7 @@ The iSCSI figures include udev's scan of two new devices and multipathd's reload
 | 3, before the drain | | 0.60 | 0.91 |
 
 Its guests run eight Python threads under emulation, and the load's start alone gave the last row. In run 3, the drain raised only the iSCSI figure, and multipathd never reported a map without a path.
-The cause of that second is not established. The test prints the pauses and does not check them. Repeat it on a quiet machine.
+The cause of that second is not established. The test prints the pauses and does not check them. [7501](7501-replacing-a-pair-on-a-quiet-machine.md) repeats it on a quiet machine.
 
 Linux logs a failed read-ahead when an NVMe path becomes inaccessible, as at a takeover. It repeats that read.
 

@@ -1,6 +1,6 @@
 # What a resize of the journal needs
 
-It is **not built**. To get another size today, add a pair that has it, and drain the old one.
+It was not built then. [7500](7500-resizing-the-journal.md) has the design that was.
 
 A byte of the journal is at `offset % ring size`, and no record wraps. The size is in the region header, the local log's header, the size of each log disk and the mailbox record.
 The mirror stream assumes equal rings, and `PoolState`, the journal writer and the log threads take the size when they are constructed. These options were compared by reading the code.

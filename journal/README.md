@@ -26,6 +26,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5203](5203-what-remains-of-the-tail-and-the-disk-rows.md) What remains of the tail and the disk rows
 - [5204](5204-where-the-time-goes-at-9fa95ba1.md) Where the time goes at 9fa95ba1
 - [6204](6204-where-the-time-goes-at-74e3d3b5.md) Where the time goes at 74e3d3b5
+- [7202](7202-where-the-time-goes-at-dfb81060.md) Where the time goes at dfb81060
+- [7290](7290-figures-of-earlier-builds.md) Figures of earlier builds of 0.2.0
 - [5300](5300-two-pairs-on-separate-machines.md) Two pairs on separate machines
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
 - [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes
@@ -33,6 +35,9 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6302](6302-the-control-plane-at-full-size.md) The control plane at full size
 - [6303](6303-survivors-and-power-losses-on-eight-pairs.md) Survivors and power losses on eight pairs
 - [6304](6304-what-remains-after-forty-pairs.md) What remains after forty pairs
+- [7300](7300-forty-pairs-again.md) Forty pairs again
+- [7301](7301-the-tail-of-forty-pairs.md) The tail of forty pairs
+- [7302](7302-what-a-local-sync-costs.md) What a local sync costs
 
 ## Journal and logs
 
@@ -68,6 +73,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6001](6001-accepted-losses-and-overtaken-groups.md) Accepted losses without a gap, and overtaken groups
 - [6002](6002-forwarding-on-a-full-link.md) Forwarding on a full link
 - [6003](6003-the-partners-receiving-thread.md) The partner's receiving thread
+- [7000](7000-a-second-mirror-connection.md) A second mirror connection, and stores by the receiving threads
+- [7003](7003-small-generations-on-slow-disks.md) Small generations on slow disks
 
 ## Ownership, detection and takeover
 
@@ -91,6 +98,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [1021](1021-shelf-versions-in-link-heartbeats.md) Shelf versions in link heartbeats
 - [4305](4305-slow-controllers.md) Slow controllers
 - [5302](5302-slow-controllers-by-default.md) Slow controllers, by default
+- [7001](7001-comparisons-on-a-saturated-loop.md) Comparisons of speed on a saturated loop
+- [7002](7002-the-pause-at-a-kill.md) The pause at a kill
 
 ## Threads and the request path
 
@@ -119,6 +128,9 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6101](6101-the-healthy-pairs-tail-was-the-speed-probe.md) The healthy pair's tail was the speed probe
 - [6102](6102-thread-counts-polling-and-the-first-burst.md) Thread counts, polling and the first burst
 - [6103](6103-many-hosts-and-what-remains.md) Many hosts, the gateway and NVMe, and what remains
+- [7100](7100-the-bypass-of-the-fair-queue.md) The bypass of the fair queue
+- [7101](7101-gcm-with-256-bit-vectors.md) GCM with 256-bit vectors
+- [7102](7102-what-limits-a-survivor.md) What limits a survivor, and its tail
 
 ## Scheduling and memory
 
@@ -126,6 +138,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [0445](0445-limits-at-their-values.md) The documented limits, at their values and past them
 - [0680](0680-one-scheduler.md) One scheduler
 - [0681](0681-a-database-beside-its-neighbours.md) A database beside its neighbours
+- [7200](7200-threads-for-bulk-connections.md) Threads for bulk connections
 - [0690](0690-one-memory-budget.md) One memory budget
 - [0691](0691-neighbours-in-the-simulator.md) Neighbours, stalls and memory in the random simulator
 - [0760](0760-the-lowest-rate-of-bulk-writes.md) The lowest rate of bulk writes
@@ -184,12 +197,17 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5400](5400-block-devices.md) Block devices, spares and unequal disks
 - [5410](5410-moving-a-vote.md) Retiring one of the first three shelves
 - [5420](5420-idle-capacity.md) Rebuild and scrub at the idle capacity
+- [7201](7201-a-rebuilds-baseline.md) A rebuild's baseline
 - [6200](6200-what-does-not-raise-the-capacity.md) What does not raise a survivor's capacity
 - [6201](6201-hedging-on-saturated-disks.md) Hedging on saturated disks
 - [6202](6202-a-minimum-rate-for-paced-writes.md) A minimum rate for paced writes
 - [6203](6203-quiet-figures-of-full-pools-and-disks.md) Quiet figures of full pools and of the disk
 - [5430](5430-a-full-pool-without-a-shelf.md) A full pool without a shelf
 - [6400](6400-compression.md) Compression
+- [7400](7400-compressing-ahead.md) Compressing ahead
+- [7401](7401-memory-of-the-map-cache.md) The memory of the map cache
+- [7402](7402-two-windows-without-redundancy.md) Two windows without redundancy
+- [7403](7403-one-tebibyte.md) One tebibyte on real processes
 
 ## Writers and fences
 
@@ -264,6 +282,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6602](6602-restarting-every-node.md) Restarting every node
 - [6603](6603-balancing.md) Balancing
 - [6605](6605-what-a-journal-resize-needs.md) What a resize of the journal needs
+- [7500](7500-resizing-the-journal.md) Resizing the journal
 - [6801](6801-measuring-a-controllers-capacity.md) Measuring a controller's capacity
 
 ## Snapshots, protection and moves
@@ -285,9 +304,11 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [5502](5502-change-log-for-replication.md) A change log in memory replaces the comparison of recovery points
 - [5503](5503-replication-state-and-next-steps.md) State of replication, and next steps
 - [6500](6500-moves-under-nvme-and-iscsi-hosts.md) Moves under NVMe and iSCSI hosts
+- [7501](7501-replacing-a-pair-on-a-quiet-machine.md) Replacing a pair on a quiet machine, controller IDs and replicas' names
 - [6600](6600-page-stamps-bound-a-comparison.md) Stamps on the map's pages bound a comparison of snapshots
 - [6601](6601-deleted-volumes-clones-and-quotas.md) Moving deleted volumes, refreshing clones, and a remote's quota
 - [6604](6604-copier-threads-and-paced-updates.md) Paced updates, and copier threads that gained nothing
+- [7004](7004-what-limited-a-first-copy.md) What limited a first copy
 
 ## Monitoring and operation
 
@@ -327,5 +348,8 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [4950](4950-review-of-replaced-tests.md) Review of replaced tests
 - [5700](5700-promise-check-of-replication-devices-and-local-logs.md) The promise check of replication, devices, tokens and local logs
 - [6700](6700-promise-check-of-compression-and-live-moves.md) The promise check of compression and live moves
+- [7600](7600-promise-check-of-the-release.md) The promise check of release 0.2.0
 - [5750](5750-second-review-of-replaced-tests.md) Second review of replaced tests
 - [6900](6900-third-review-of-replaced-tests.md) Third review of replaced tests
+- [7700](7700-fourth-review-of-replaced-tests.md) Fourth review of replaced tests
+- [7800](7800-last-measurements-and-seeds.md) The last measurements and seeds of 0.2.0

@@ -22,3 +22,20 @@ Still exposed: `nbd-client`, whose socket the gateway cannot configure, and a de
 Test: `tests/reproducers/clients/device_returns_wrong_data_under_signals.py`, which verifies writes by reading them back, also with `mq-deadline` and after a restart.
 
 Cost: while the gateway is stalled, the kernel keeps a copy of up to 128 writes in the socket. Speed was not measured.
+
+## The two histories of `nbd-client`
+
+This is a model's judgement from the cause above and the driver's reply path. No experiment has tested it, and wrong data has been seen only with `attach --device`, before its fix.
+
+The driver accepts a reply if the request that has the reply's tag is in flight and has its cookie. Each request counts its own cookies, so two can have the same handle.
+
+| | Harmless | Harmful |
+|---|---|---|
+| 1 | The driver sends request A. | The same, but a signal interrupts it, and A loses its tag. |
+| 2 | The gateway replies, and the driver completes A. | The gateway replies, and the driver does not read that yet. |
+| 3 | Request B gets A's handle, and is sent. | The same. The driver then takes A's reply for B's. |
+
+The gateway reads and writes the same bytes in both, and the device has the same scheduler. It sees two outstanding requests with one handle only if it happens not to have answered A yet.
+
+**The exposure is often visible.** `SO_PEERCRED` gives the client's process ID, `/sys/block/nbdN/pid` that of the process that has connected a device, and `queue/scheduler` its scheduler.
+So the gateway could refuse both histories. That was rejected: it would fail working devices on kernels without the bug, race with the udev rule, and miss a proxy, another PID namespace and a later change of the scheduler.
