@@ -1,7 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
-project(pairstore VERSION 0.2.0 LANGUAGES CXX)
+project(pairstore VERSION 0.3.0 LANGUAGES CXX)
 # "dev" until PROJECT_VERSION is released, and then empty.
-set(PAIRSTORE_PRERELEASE "")
+set(PAIRSTORE_PRERELEASE dev)
 string(JOIN - PAIRSTORE_VERSION ${PROJECT_VERSION} ${PAIRSTORE_PRERELEASE})
 
 set(CMAKE_CXX_STANDARD 23)

@@ -4,7 +4,8 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-declare -A RELEASE_COMMITS=([0.1.0]=b028a92 [f8caeae]=f8caeae [b565d36]=b565d36 [6cec25df]=6cec25df)
+declare -A RELEASE_COMMITS=([0.1.0]=b028a92 [f8caeae]=f8caeae [b565d36]=b565d36 [6cec25df]=6cec25df
+  [0.2.0]=6f03c94e)
 
 if [[ -z ${1:-} || -z ${RELEASE_COMMITS[$1]:-} ]]; then
   echo "unknown release '${1:-}'; use one of: ${!RELEASE_COMMITS[*]}" >&2

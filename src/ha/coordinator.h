@@ -4,6 +4,7 @@
 #include "ha/mirror/journal_read_service.h"
 #include "ha/standby.h"
 #include "protocol/admin.pb.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 
@@ -85,6 +86,7 @@ class Coordinator {
   // Waits until the current mailbox record has a majority, or with needs_every_shelf, all three
   // shelves. Requires is_serving().
   Task<Status> confirm_record(bool needs_every_shelf);
+  [[nodiscard]] Status check_feature_enabled(Feature feature) const;
   [[nodiscard]] Status check_journal_resize(uint64_t capacity_bytes) const;
   Task<TakeoverRequest> stand_by();
   std::optional<TakeoverRequest> decide_operator_takeover();

@@ -9,13 +9,6 @@ constexpr Duration kRecordPollInterval = std::chrono::milliseconds(5);
 // The record has two slots on each shelf.
 constexpr int kMailboxSlotCount = 2;
 
-Status check_feature_enabled(const proto::MailboxRecord& record, Feature feature) {
-  if (supports_feature(record, feature)) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the pool is below feature level {}; upgrade both controllers",
-                    get_required_level(feature));
-}
-
 // Returns the newest revocations of both lists, the newest first.
 std::vector<proto::TokenRevocation> merge_revocations(const auto& stored, const auto& added) {
   std::map<uint64_t, proto::TokenRevocation> by_name;
@@ -35,12 +28,19 @@ std::vector<proto::TokenRevocation> merge_revocations(const auto& stored, const 
 
 }  // namespace
 
+Status Coordinator::check_feature_enabled(Feature feature) const {
+  if (supports_feature(get_record(), feature)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the pool is below feature level {}; upgrade both controllers",
+                    get_required_level(feature));
+}
+
 Task<Status> Coordinator::record_revocations(
     const proto::AdminRequest::RecordRevocations& request) {
   if (!is_serving()) {
     co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
   }
-  if (Status status = check_feature_enabled(get_record(), Feature::kTokenRevocations); !status) {
+  if (Status status = check_feature_enabled(Feature::kTokenRevocations); !status) {
     co_return status;
   }
   const auto merged = merge_revocations(get_record().token_revocations(), request.revocations());
@@ -58,7 +58,7 @@ Task<Status> Coordinator::rewrap_key(const proto::AdminRequest::RewrapKey& reque
     co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
   }
   if (get_record().wrapped_pool_key().empty()) co_return Status();
-  Status status = check_feature_enabled(get_record(), Feature::kKeyRotation);
+  Status status = check_feature_enabled(Feature::kKeyRotation);
   if (!status) co_return status;
   if (request.key_fingerprint() != compute_key_fingerprint(node_.master_keys.newest)) {
     co_return make_error(ErrorCode::kUnavailable, "{} has loaded another key since",

@@ -35,6 +35,7 @@ Status Coordinator::check_journal_resize(uint64_t capacity_bytes) const {
   }
   if (!node_.journal_resize.allocation) return node_.journal_resize.allocation;
   if (!is_serving()) return {};
+  if (Status status = check_feature_enabled(Feature::kJournalResize); !status) return status;
   if (const std::string obstacle = ownership_->get_checkpoint_obstacle(); !obstacle.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "the journal cannot be emptied: {}",
                       obstacle);

@@ -15,7 +15,7 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 // A partner below this level acknowledges records that it cannot apply, so it is never a mirror.
 inline constexpr FeatureLevel kMinMirrorFeatureLevel = 2;
-inline constexpr FeatureLevel kSupportedFeatureLevel = 5;
+inline constexpr FeatureLevel kSupportedFeatureLevel = 6;
 
 // A stored format, message or decision that a controller of a lower level would misread. Its value
 // is the level that adds it.
@@ -34,7 +34,8 @@ enum class Feature : uint8_t {
   kKeyRotation = 5,
   kLocalLogs = 5,
   kPipelinedGroups = 5,  // More than two groups of the disk log can be outstanding.
-  kSecondaryMirror = 5,
+  kSecondaryMirror = 6,
+  kJournalResize = 6,
 
   // The store.
   kFamilyRuns = 3,

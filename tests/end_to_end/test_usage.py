@@ -16,7 +16,7 @@ def run_pairstore(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     "arguments, expected_text",
-    [("--version", "pairstore 0.2.0"), ("--help", "giveback"),
+    [("--version", "pairstore 0.3.0"), ("--help", "giveback"),
      ("dev up --help", "--journal-size")],
 )
 def test_help_and_version_exit_with_0(run_pairstore, arguments, expected_text):
