@@ -68,6 +68,7 @@ enum class Feature : uint8_t {
   kProtection = 5,  // Deleted volumes, locks, volume groups, schedules and snapshots' origins.
   kRemoteReplication = 5,
   kCloneSources = 5,
+  kStrictCatalog = 6,  // Deletion IDs, and revocations and sets that include deleted volumes.
 
   // Moves of volumes and pools.
   kPagedMoves = 3,
