@@ -65,10 +65,12 @@ build_release_tree() {
 }
 
 build_system_programs() {
-  local process_id process_ids=()
+  local release process_id process_ids=()
   # These have too few translation units to use many cores, or only download.
-  scripts/build_release.sh 6cec25df &
-  process_ids+=($!)
+  for release in 6cec25df 0.2.0; do
+    scripts/build_release.sh "$release" &
+    process_ids+=($!)
+  done
   PYTHONPATH=tests /usr/bin/python3 -m harness.guest_downloads &
   process_ids+=($!)
   if command -v micromamba >/dev/null; then

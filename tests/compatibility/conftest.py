@@ -1,11 +1,11 @@
-"""The programs of the previous release, and the stored data of each earlier one."""
+"""The programs of the last two releases, and the stored data of each earlier one."""
 
 import contextlib
 
 import pytest
 
 from harness.gateway import Gateway
-from harness.releases import RELEASES, build_release, make_release_view
+from harness.releases import PREVIOUS_RELEASE, RELEASES, build_release, make_release_view
 from harness.writer import VerifyingWriter
 
 
@@ -16,14 +16,20 @@ def release(request):
 
 
 @pytest.fixture
-def release_directory():
-    return build_release()
+def built_release():
+    """The release whose programs the following fixtures run. A test can parametrize it."""
+    return PREVIOUS_RELEASE
 
 
 @pytest.fixture
-def unstarted_released(unstarted_cluster):
-    """The test's cluster, as the commands of the previous release see it."""
-    return make_release_view(unstarted_cluster)
+def release_directory(built_release):
+    return build_release(built_release)
+
+
+@pytest.fixture
+def unstarted_released(unstarted_cluster, built_release):
+    """The test's cluster, as the commands of built_release see it."""
+    return make_release_view(unstarted_cluster, built_release)
 
 
 @pytest.fixture

@@ -8,7 +8,8 @@ import pytest
 from harness.cluster import BINARY, CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
-from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, build_release, get_release
+from harness.releases import (BUILT_RELEASES, FIRST_RELEASE, LATEST_RELEASE, build_release,
+                              get_release)
 from harness.stored_clusters import load_cluster, make_pattern
 
 WRITE_SIZE = 64 * 1024
@@ -28,10 +29,10 @@ def write_volumes(gateway, volumes, seed):
 
 def run_each_command(released, release, gateway_binary):
     def change_host(*arguments):
-        if release != PREVIOUS_RELEASE:
+        if release not in BUILT_RELEASES:
             released.run("host", *arguments)
             return
-        # This release waits for a checkpoint after a revocation, and the shelves are paused.
+        # These releases wait for a checkpoint after a revocation, and the shelves are paused.
         result = released.run("host", *arguments, expected_status=None)
         assert result.returncode == 0 or "is in effect" in result.stderr, result.stderr
 
@@ -43,6 +44,9 @@ def run_each_command(released, release, gateway_binary):
     for volume in ("shared", "released"):
         released.run("volume", "share", volume)
     released.run("volume", "unshare", "released")
+
+    if release == LATEST_RELEASE:
+        released.run("volume", "map", "shared", "db1", "--allow-duplicate-writes")
 
     administrator = dataclasses.replace(released, binary=gateway_binary)
     options = ["--allow-duplicate-writes"] if gateway_binary == BINARY else []
@@ -104,7 +108,7 @@ def select_fields(actual, expected):
 def journal_each_command(released, gateway_kind):
     """A later gateway is one of the next release that can talk to the pool."""
     release = get_release(released)
-    later_binary = BINARY if release == PREVIOUS_RELEASE else build_release() / "pairstore"
+    later_binary = BINARY if release in BUILT_RELEASES else build_release() / "pairstore"
     released.start(settings={**STALL_TOLERANT_SETTINGS, "checkpoint.interval": "1h"})
     # The mirror still commits each record, but no checkpoint can remove one from the journals.
     released.run_dev("pause", *SHELVES)

@@ -5,7 +5,7 @@ import pytest
 from harness.disk_files import has_contents, write_contents
 from harness.gateway import Gateway
 from harness.pairs import list_pair_nodes
-from harness.releases import FIRST_RELEASE, SECOND_RELEASE, STORED_RELEASES
+from harness.releases import BUILT_RELEASES, FIRST_RELEASE, SECOND_RELEASE, STORED_RELEASES
 from harness.stored_clusters import load_cluster, make_pattern
 from harness.units import MIB
 from harness.waiting import wait_until
@@ -22,6 +22,7 @@ def upgrade_nodes(released, cluster, *nodes):
     cluster.run_dev("start", *nodes)
 
 
+@pytest.mark.parametrize("built_release", BUILT_RELEASES)
 def test_move_in_progress_finishes_after_the_upgrade(unstarted_cluster, released):
     cluster = unstarted_cluster
     with Gateway(released, [released.create_volume("data")]) as gateway:

@@ -1,10 +1,13 @@
-"""Clusters in which the manager or some pairs still run the previous release."""
+"""Clusters in which the manager or some pairs still run one of the last two releases."""
 
 import pytest
 
 from harness.cluster import PAIR_NODES
 from harness.journal_loss import stop_controllers
+from harness.releases import BUILT_RELEASES
 from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("built_release", BUILT_RELEASES)
 
 OPTION_COMMANDS = ("volume create new --size 8M --reserve", "volume reserve db",
                    "volume map db db1 --allow-duplicate-writes")

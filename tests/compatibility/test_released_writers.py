@@ -12,7 +12,7 @@ from end_to_end.test_writers import ReconnectingClient
 from harness.cluster import PAIR_NODES
 from harness.gateway import Gateway
 from harness.hosts import get_host_view, register_host
-from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, SECOND_RELEASE, THIRD_RELEASE
+from harness.releases import BUILT_RELEASES, FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE
 from harness.stored_clusters import load_cluster, make_stored_machine
 
 SECTOR_SIZE = 512
@@ -100,7 +100,7 @@ def take_volume_from_another_machine(released, kind):
     return str(second.socket_path)
 
 
-@pytest.mark.parametrize("release", [SECOND_RELEASE, THIRD_RELEASE, PREVIOUS_RELEASE])
+@pytest.mark.parametrize("release", [SECOND_RELEASE, THIRD_RELEASE, *BUILT_RELEASES])
 @pytest.mark.parametrize("kind", ["registered", "cluster-file"])
 def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, release, tmp_path, kind):
     def get_attach_error(*names):

@@ -1,4 +1,4 @@
-"""A pair upgrades from the previous release under verified load, one node at a time."""
+"""A pair upgrades from each of the last two releases under verified load, one node at a time."""
 
 import dataclasses
 import os
@@ -11,7 +11,10 @@ from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.redundancy import wait_for_redundancy
+from harness.releases import BUILT_RELEASES
 from harness.waiting import wait_until
+
+pytestmark = pytest.mark.parametrize("built_release", BUILT_RELEASES)
 
 # The harness turns journal.sync off, but a deployed cluster has it.
 DEPLOYED_SETTINGS = {"journal.sync": True, "giveback.automatic": False}

@@ -6,7 +6,7 @@ import pytest
 
 from harness.damaged_pool import BLOCK_SIZE, LOST_OFFSET, MIB, SECTOR_SIZE, SETTINGS, DamagedPool
 from harness.gateway import Gateway
-from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, STORED_RELEASES
+from harness.releases import BUILT_RELEASES, FIRST_RELEASE, STORED_RELEASES
 from harness.stored_clusters import load_cluster, make_pattern
 from harness.waiting import wait_until
 
@@ -89,7 +89,7 @@ def age_store(released, seed, volume_mib):
 # The archives are of smaller pools, because stale data does not compress.
 @pytest.mark.parametrize("release, seed, volume_mib", [
     *((release, seed, 2) for seed, release in enumerate(STORED_RELEASES)),
-    *((PREVIOUS_RELEASE, seed, 8) for seed in range(2))])
+    *((release, seed, 8) for release in BUILT_RELEASES for seed in range(2))])
 def test_aged_store_keeps_its_contents_and_used_space(unstarted_cluster, release, seed, volume_mib):
     cluster = unstarted_cluster
     volumes = AgedVolumes(f"{seed} after the upgrade", volume_mib)

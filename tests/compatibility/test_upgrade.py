@@ -1,4 +1,4 @@
-"""The real programs of the previous release beside this release's."""
+"""The real programs of the last two releases beside this release's."""
 
 import dataclasses
 import random
@@ -7,11 +7,14 @@ import subprocess
 import nbd
 import pytest
 
-from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, PAIR_NODES, SHELVES
+from harness.cluster import (COMMAND_TIMEOUT_SECONDS, CONTROLLERS, PAIR_NODES, SHELF_LOG_SETTINGS,
+                             SHELVES)
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import delete_journals
-from harness.releases import make_release_view
+from harness.releases import BUILT_RELEASES, LATEST_RELEASE, make_release_view
+
+pytestmark = pytest.mark.parametrize("built_release", BUILT_RELEASES)
 
 MAX_PAUSE_SECONDS = 15
 ARCHIVE_CONTENTS = random.Random(1).randbytes(4 * 2**20)
@@ -63,10 +66,11 @@ def test_loaded_pair_upgrades_under_its_gateways(unstarted_cluster, released, st
 
 
 @pytest.mark.parametrize("kind", ["registered", "cluster-file"])
-def test_released_hosts_use_a_new_cluster(cluster, release_directory, start_writer, kind):
+def test_released_hosts_use_a_new_cluster(cluster, built_release, release_directory, start_writer,
+                                          kind):
     volumes = [cluster.create_volume(name) for name in ("records", "log")]
     host = make_release_view(
-        register_host(cluster, "db1", *volumes) if kind == "registered" else cluster)
+        register_host(cluster, "db1", *volumes) if kind == "registered" else cluster, built_release)
     example = subprocess.run([release_directory / "append_records", host.config_path, "log"],
                              input="first\nsecond\n", capture_output=True, text=True,
                              timeout=COMMAND_TIMEOUT_SECONDS)
@@ -112,9 +116,12 @@ def upgrade_and_lose_journals(cluster):
 
 
 def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, unstarted_released,
-                                                          start_writer):
-    released = unstarted_released.start(
-        settings={"giveback.automatic": False, "checkpoint.interval": "1h", "journal.sync": True})
+                                                          built_release, start_writer):
+    # Release 6cec25df has only the disk log. test_fifth_level_journal.py covers local logs.
+    log_settings = SHELF_LOG_SETTINGS if built_release == LATEST_RELEASE else {}
+    released = unstarted_released.start(settings={
+        "giveback.automatic": False, "checkpoint.interval": "1h", "journal.sync": True,
+        **log_settings})
     volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
     released.run_dev("throttle", *SHELVES, "--rate", "4K")  # No checkpoint ends the dirty journals.
     writers = [start_writer(released, volume) for volume in volumes]

@@ -1,4 +1,4 @@
-"""The programs of earlier releases. CI builds only PREVIOUS_RELEASE; see stored_clusters.py."""
+"""The programs of earlier releases. CI builds only BUILT_RELEASES; see stored_clusters.py."""
 
 import dataclasses
 import functools
@@ -10,9 +10,11 @@ from harness.cluster import REPOSITORY_ROOT, Cluster
 FIRST_RELEASE = "0.1.0"
 SECOND_RELEASE = "f8caeae"
 THIRD_RELEASE = "b565d36"
-PREVIOUS_RELEASE = "6cec25df"
+PREVIOUS_RELEASE = "6cec25df"  # The last one below feature level 5.
+LATEST_RELEASE = "0.2.0"
+BUILT_RELEASES = (PREVIOUS_RELEASE, LATEST_RELEASE)
 STORED_RELEASES = (FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE)
-RELEASES = (*STORED_RELEASES, PREVIOUS_RELEASE)
+RELEASES = (*STORED_RELEASES, *BUILT_RELEASES)
 
 
 @functools.cache
