@@ -178,7 +178,8 @@ def test_backup_whose_reads_fail_leaves_no_image(cluster, tmp_path, monkeypatch)
     wrapper_path.parent.mkdir()
     deletion = shlex.join(cluster.make_command("snapshot", "delete", "data@second"))
     wrapper_path.write_text(
-        f'#!/bin/sh\nmap=$({shutil.which("nbdinfo")} "$@") && {deletion} && echo "$map"\n')
+        f'#!/bin/sh\noutput=$({shutil.which("nbdinfo")} "$@") || exit\n'
+        f'[ "$1" = --size ] || {deletion} || exit\necho "$output"\n')
     wrapper_path.chmod(0o755)
     monkeypatch.setenv("PATH", str(wrapper_path.parent), prepend=":")
     with pytest.raises(subprocess.CalledProcessError):
