@@ -54,7 +54,8 @@ def test_other_snapshot_of_the_same_name_is_neither_stored_nor_a_base(cluster, t
 
 
 def test_image_without_a_uuid_is_a_base(cluster, tmp_path, image_path):
-    subprocess.run(["qemu-img", "convert", "-O", "qcow2", image_path, tmp_path / "copy"], check=True)
+    subprocess.run(["qemu-img", "convert", "-O", "qcow2", image_path, tmp_path / "copy"],
+                   check=True)
     (tmp_path / "copy").replace(image_path)
     take_snapshot(cluster, "monday", b"b", MIB)
     incremental_path = back_up_snapshot(cluster, "data@monday", tmp_path, "sunday")
