@@ -1,11 +1,10 @@
 // Which pairs of the cluster file belong to the service.
 #pragma once
 
+#include "manager/admin/member_pairs.h"
 #include "manager/catalog/key_value_store.h"
 
 namespace pairstore {
-
-inline constexpr const char* kMembershipKey = "pairs";
 
 enum class PairState : uint8_t {
   kUnused,    // Only in the cluster file: not yet added, or removed.
