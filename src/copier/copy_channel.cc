@@ -16,6 +16,8 @@ constexpr size_t kMaxReadCount = 64;
 constexpr uint64_t kMinLaneRangeBytes = 64 * kKiB;
 // A lane gets a share of the ranges only while the earlier ones have that much in flight.
 constexpr uint64_t kMinBusyLaneBytes = kMiB;
+constexpr size_t kStreamGrowthFactor = 4;
+constexpr Duration kIdleStreamTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -88,11 +90,12 @@ void CopyChannel::write_buffer(VolumeId destination_id, uint64_t offset,
                                std::unique_ptr<UninitializedBytes> buffer,
                                Callback<Status> on_complete) {
   const ByteSpan data = buffer->get_bytes();
-  DestinationStream& stream = select_stream();
+  DestinationStream& stream = acquire_stream();
   stream.unanswered_bytes += data.size();
   stream.client.write(destination_id, offset, data,
                       [this, &stream, buffer = std::move(buffer),
                        on_complete = std::move(on_complete)](Status status) mutable {
+                        --stream.request_count;
                         stream.unanswered_bytes -= buffer->get_bytes().size();
                         on_complete(std::move(status));
                         condition_.notify_all();
@@ -101,11 +104,13 @@ void CopyChannel::write_buffer(VolumeId destination_id, uint64_t offset,
 
 void CopyChannel::zero_range(VolumeId destination_id, uint64_t offset, uint64_t length,
                              Callback<Status> on_complete) {
-  select_stream().client.zero(destination_id, offset, length,
-                              [this, on_complete = std::move(on_complete)](Status status) mutable {
-                                on_complete(std::move(status));
-                                condition_.notify_all();
-                              });
+  DestinationStream& stream = acquire_stream();
+  stream.client.zero(destination_id, offset, length,
+                     [this, &stream, on_complete = std::move(on_complete)](Status status) mutable {
+                       --stream.request_count;
+                       on_complete(std::move(status));
+                       condition_.notify_all();
+                     });
 }
 
 CopyLane& CopyChannel::select_lane() {
@@ -115,19 +120,51 @@ CopyLane& CopyChannel::select_lane() {
   return **std::ranges::min_element(lanes_, {}, &CopyLane::get_unanswered_bytes);
 }
 
-// Filling the streams in order lets consecutive small writes share a system call.
+CopyChannel::DestinationStream& CopyChannel::acquire_stream() {
+  DestinationStream& stream = select_stream();
+  ++stream.request_count;
+  stream.is_recently_used = true;
+  return stream;
+}
+
+// Filling the streams in order lets consecutive small writes share a system call. The destination
+// may refuse a further stream at its limit of connections, so that is used only once it has a
+// session.
 CopyChannel::DestinationStream& CopyChannel::select_stream() {
+  if (streams_.empty()) open_stream();
+  DestinationStream* least_busy = &streams_.front();
+  bool is_connecting = false;
   for (DestinationStream& stream : streams_) {
+    if (&stream != &streams_.front() && stream.client.get_statistics().client_id == 0) {
+      is_connecting = true;
+      continue;
+    }
     if (stream.unanswered_bytes < kWindowBytesPerStream / 2) return stream;
+    if (stream.unanswered_bytes < least_busy->unanswered_bytes) least_busy = &stream;
   }
-  if (streams_.size() == stream_limit_) {
-    return *std::ranges::min_element(streams_, {}, &DestinationStream::unanswered_bytes);
-  }
+  const size_t stream_count = std::min(kStreamGrowthFactor * streams_.size(), stream_limit_);
+  while (!is_connecting && streams_.size() < stream_count) open_stream();
+  return *least_busy;
+}
+
+void CopyChannel::open_stream() {
   std::unique_ptr<PoolClient> client =
       create_pool_client(runtime_, destination_pool_, {.is_logging_enabled = false});
   streams_.push_back({.client = *client});
+  streams_.back().session_opening = client->open_session();
   streams_.back().owned_client = std::move(client);
-  return streams_.back();
+  if (!idle_timer_) idle_timer_ = runtime_.create_timer([this] { close_idle_streams(); });
+  if (!idle_timer_->is_pending()) idle_timer_->start(kIdleStreamTimeout);
+}
+
+// The pools of one cluster share a limit of connections in the destination.
+void CopyChannel::close_idle_streams() {
+  while (streams_.size() > 1 && streams_.back().request_count == 0 &&
+         !streams_.back().is_recently_used) {
+    streams_.pop_back();
+  }
+  for (DestinationStream& stream : streams_) stream.is_recently_used = false;
+  if (streams_.size() > 1) idle_timer_->start(kIdleStreamTimeout);
 }
 
 }  // namespace pairstore

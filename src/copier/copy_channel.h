@@ -50,13 +50,20 @@ class CopyChannel {
   struct DestinationStream {
     PoolClient& client;
     std::unique_ptr<PoolClient> owned_client;
+    Task<Status> session_opening;
+    size_t request_count = 0;
     uint64_t unanswered_bytes = 0;
+    bool is_recently_used = true;
   };
 
   void write_buffer(VolumeId destination_id, uint64_t offset,
                     std::unique_ptr<UninitializedBytes> buffer, Callback<Status> on_complete);
   CopyLane& select_lane();
+  // Counts a request of the stream that it returns.
+  DestinationStream& acquire_stream();
   DestinationStream& select_stream();
+  void open_stream();
+  void close_idle_streams();
 
   Runtime& runtime_;
   PoolClient& source_;
@@ -67,6 +74,7 @@ class CopyChannel {
   size_t read_count_ = 0;
   std::deque<DestinationStream> streams_;
   std::vector<std::unique_ptr<CopyLane>> lanes_;
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 }  // namespace pairstore

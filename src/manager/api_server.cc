@@ -15,7 +15,7 @@ constexpr size_t kThreadCount = 128;
 constexpr size_t kMaxConnectionCount = 4096;
 constexpr size_t kMaxBodySize = 64 * kKiB;
 // Bounds the recursion of code that copies or prints a body.
-constexpr ptrdiff_t kMaxBodyContainerCount = 64;
+constexpr int kMaxBodyDepth = 64;
 constexpr size_t kMaxRequestIdLength = 128;
 constexpr size_t kMaxAuditedTextLength = 512;
 constexpr size_t kMaxAuditedCommandLength = 1024;
@@ -196,10 +196,16 @@ class Exchange {
 
   Status parse_body() {
     if (message_.body.empty()) return {};
-    if (std::ranges::count(message_.body, '[') + std::ranges::count(message_.body, '{') >
-        kMaxBodyContainerCount) {
-      return make_error(ErrorCode::kInvalidArgument, "the body has more than {} arrays and objects",
-                        kMaxBodyContainerCount);
+    int max_depth = 0;
+    const auto discard_value = [&max_depth](int depth, Json::parse_event_t event, Json& /*value*/) {
+      max_depth = std::max(max_depth, depth);
+      return event == Json::parse_event_t::object_start ||
+             event == Json::parse_event_t::array_start;
+    };
+    std::ignore = Json::parse(message_.body, discard_value, /*allow_exceptions=*/false);
+    if (max_depth > kMaxBodyDepth) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the body has more than {} levels of arrays and objects", kMaxBodyDepth);
     }
     Result<Json> body = parse_json_object(message_.body);
     if (!body) return forward_error(body);

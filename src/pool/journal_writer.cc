@@ -33,6 +33,11 @@ struct CommandPart {
   std::string_view name;
 };
 
+bool needs_strict_replication(const proto::ReplicationCommand& command) {
+  return command.has_strict_rules() || command.has_forget_released_points() ||
+         command.released_point_id() != 0 || command.become_replica().lacks_common_point();
+}
+
 Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
   if (level == kSupportedFeatureLevel) return {};
   const proto::Command& host_command = command.host_command();
@@ -72,6 +77,9 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
       {host.is_remote() || host_command.create_snapshot().has_recovery_point() ||
            host_command.delete_snapshot().is_pruning(),
        Feature::kRemoteReplication, "replications"},
+      {needs_strict_replication(host_command.protection().replication()),
+       Feature::kStrictReplication, "this command of a replication"},
+      {!host.replica_pair_names().empty(), Feature::kStrictReplication, "the pairs of a remote"},
   };
   for (const auto& [is_present, feature, name] : parts) {
     if (!is_present || supports_feature(level, feature)) continue;
@@ -151,7 +159,16 @@ Status JournalWriter::append_record(RecordHeader header,
 }
 
 Status JournalWriter::append_command(RecordHeader header, const proto::JournalCommand& command) {
-  const std::string encoding = command.SerializeAsString();
+  std::string encoding = command.SerializeAsString();
+  if (command.host_command().protection().has_replication() &&
+      has_feature(Feature::kStrictReplication)) {
+    proto::JournalCommand stamped = command;
+    stamped.mutable_host_command()
+        ->mutable_protection()
+        ->mutable_replication()
+        ->set_has_strict_rules(true);
+    encoding = stamped.SerializeAsString();
+  }
   // A newer client's fields would be ignored here, but not by a newer partner.
   Status status = check_fields_known(command.GetTypeName(), view_as_bytes(encoding));
   if (status) status = check_command_level(command, replication_.get_pool_feature_level());

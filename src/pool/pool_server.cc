@@ -102,6 +102,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                   .replies = replies_,
                   .space = space_reporter_,
                   .replication = dependencies.replication,
+                  .exports = exports_,
                   .on_journal_space = [this] { handle_journal_space(); }}),
       write_path_({.pool = dependencies.pool,
                    .epoch = dependencies.epoch,

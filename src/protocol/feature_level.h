@@ -67,6 +67,7 @@ enum class Feature : uint8_t {
   kTokenRevocations = 5,  // In the mailbox record.
   kProtection = 5,  // Deleted volumes, locks, volume groups, schedules and snapshots' origins.
   kRemoteReplication = 5,
+  kStrictReplication = 6,  // See ReplicationCommand.has_strict_rules.
   kCloneSources = 5,
   kStrictCatalog = 6,  // Deletion IDs, and revocations and sets that include deleted volumes.
 

@@ -40,6 +40,11 @@ inline std::string make_point_snapshot_name(const proto::RecoveryPoint& point) {
                      static_cast<uint32_t>(point.id()));
 }
 
+inline std::string make_diverged_snapshot_name(const proto::RecoveryPoint& final_point) {
+  return fmt::format("{}-diverged-{:08x}", final_point.replication_name(),
+                     static_cast<uint32_t>(final_point.id()));
+}
+
 inline std::string format_unix_milliseconds(int64_t unix_milliseconds) {
   return absl::FormatTime("%FT%H:%M:%E3SZ", absl::FromUnixMillis(unix_milliseconds),
                           absl::UTCTimeZone());
@@ -65,7 +70,17 @@ inline bool is_update_command(const proto::ReplicationCommand& command) {
 inline bool has_two_sources(const proto::ReplicationReport& report) {
   return report.role() == proto::ReplicationMembership::SOURCE &&
          (report.remote_state() == proto::ReplicationReport::PROMOTED_LATER ||
-          report.remote_state() == proto::ReplicationReport::PROMOTED_EARLIER);
+          report.remote_state() == proto::ReplicationReport::PROMOTED_EARLIER ||
+          report.remote_state() == proto::ReplicationReport::REPLICA_OF_LATER_SOURCE);
+}
+
+inline constexpr const char* kInactivePairRefusal = "is in a pair that is draining or was removed";
+
+// True if the pair gets new volumes, as far as placement tells.
+inline bool is_pair_active(const proto::ReplicaPlacement& placement, const std::string& pair_name) {
+  return placement.membership_version() == 0 ||
+         (std::ranges::count(placement.member_pair_names(), pair_name) > 0 &&
+          std::ranges::count(placement.draining_pair_names(), pair_name) == 0);
 }
 
 // The find functions return null if there is none.
@@ -91,7 +106,11 @@ inline const proto::RecoveryPoint& get_newest_point(const proto::ReplicationStat
                                 : state.points().rbegin()->point();
 }
 
-// A source adopts the higher generation of its replica through its points.
+inline bool has_released_point(const proto::ReplicationState& state, uint64_t point_id) {
+  return std::ranges::count(state.membership().released_point_ids(), point_id) > 0;
+}
+
+// A new source adopts the higher generation of its replica through its points.
 inline uint64_t get_generation(const proto::ReplicationState& state) {
   return std::max(state.membership().generation(), get_newest_point(state).generation());
 }

@@ -2,13 +2,12 @@
 
 #include "config/topology.h"
 #include "protocol/feature_level.h"
+#include "replication/remote_survey.h"
 
 namespace pairstore {
 namespace {
 
 constexpr Duration kUnusedPoolTimeout = std::chrono::seconds(30);
-
-using RemoteAnswers = std::vector<std::optional<Result<RemoteReplication>>>;
 
 Task<> store_remote_answer(Task<Result<RemoteReplication>> task, RemoteAnswers::value_type& answer,
                            Condition& condition) {
@@ -18,32 +17,6 @@ Task<> store_remote_answer(Task<Result<RemoteReplication>> task, RemoteAnswers::
 
 bool has_replication(const RemoteAnswers::value_type& answer) {
   return answer && *answer && (*answer)->get_state().has_membership();
-}
-
-// Requires that every pool has answered or failed.
-Result<RemoteReplication> choose_remote_pool(const RemoteAnswers& answers) {
-  for (const auto& answer : answers) {
-    if (!*answer) return *answer;
-  }
-  const auto get_preference = [](const RemoteAnswers::value_type& answer) {
-    const proto::MoveQueryResult& result = (*answer)->result;
-    return std::tuple(has_replication(answer), !result.replication().snapshot_holder_name().empty(),
-                      result.free_bytes());
-  };
-  const RemoteReplication& chosen = ***std::ranges::max_element(answers, {}, get_preference);
-  for (const auto& answer : answers) {
-    const RemoteReplication& other = **answer;
-    const proto::ReplicationQueryResult& result = other.result.replication();
-    if (!result.conflict().empty()) {
-      return make_error(ErrorCode::kAlreadyExists, "its pool {} {}; delete that there",
-                        other.pool->get_name(), result.conflict());
-    }
-    if (&other == &chosen || result.snapshot_holder_name().empty()) continue;
-    return make_error(ErrorCode::kAlreadyExists,
-                      "its pool {} has snapshots of a volume named '{}'; delete them there",
-                      other.pool->get_name(), result.snapshot_holder_name());
-  }
-  return chosen;
 }
 
 }  // namespace
@@ -85,7 +58,8 @@ Task<Result<RemoteReplication>> describe_remote_replication(std::shared_ptr<Remo
 }
 
 Task<Result<RemoteReplication>> RemoteCluster::locate_replication(proto::MoveQuery query,
-                                                                  bool checks_names) {
+                                                                  bool checks_names,
+                                                                  bool had_replica) {
   const std::vector<PoolLocator> pools = list_pools(*config_);
   Condition condition(runtime_);
   RemoteAnswers answers(pools.size());
@@ -103,7 +77,7 @@ Task<Result<RemoteReplication>> RemoteCluster::locate_replication(proto::MoveQue
   const auto holder = std::ranges::find_if(answers, has_replication);
   if (!checks_names && holder != answers.end()) co_return **holder;
 
-  co_return choose_remote_pool(answers);
+  co_return choose_remote_pool(pools, answers, had_replica);
 }
 
 void RemoteCluster::close_unused_pools() {

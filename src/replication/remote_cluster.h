@@ -65,7 +65,9 @@ class RemoteCluster {
 
   // Asks every pool. Returns the one that has the replication, or else the one in which to create
   // it. That, and checks_names, need all pools to answer that they lack query's volume names.
-  Task<Result<RemoteReplication>> locate_replication(proto::MoveQuery query, bool checks_names);
+  // If had_replica, a new one is created only if the credential lists every member pair.
+  Task<Result<RemoteReplication>> locate_replication(proto::MoveQuery query, bool checks_names,
+                                                     bool had_replica);
   // Closes the connections that no sender holds or has recently requested.
   void close_unused_pools();
 

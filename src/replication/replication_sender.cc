@@ -18,6 +18,38 @@ constexpr Duration kMinStepRetryDelay = std::chrono::milliseconds(250);
 constexpr Duration kCopyReportInterval = std::chrono::seconds(1);
 // An update that fails for lack of space sends data until it fails again.
 constexpr Duration kNoSpaceRetryDelay = std::chrono::seconds(15);
+// A newer point restarts the update, so it waits this multiple of the time that has been lost.
+constexpr int kReplacementDelayFactor = 4;
+
+// True if an update to a later point may succeed, because hosts have trimmed or overwritten data.
+bool depends_on_contents(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kNotFound ||
+         code == ErrorCode::kIoError || code == ErrorCode::kCorruption;
+}
+
+// True if point has each volume of state, under its name.
+bool has_all_volumes(const proto::ReplicationState::Point* point,
+                     const proto::ReplicationState& state) {
+  proto::ReplicatedVolume volume;
+  for (int index = 0; index < state.volume_uuids_size(); ++index) {
+    volume.set_name(state.volume_names(index));
+    volume.set_uuid(state.volume_uuids(index));
+    if (find_image(point, volume) == nullptr) return false;
+  }
+  return true;
+}
+
+const proto::ReplicationState::Point* find_newest_point(const proto::ReplicationState& state) {
+  return state.points().empty() ? nullptr : &*state.points().rbegin();
+}
+
+// Release 0.2.0 leaves the time in the base of a reversal without a common point. It has named the
+// diverged snapshots after that point.
+bool is_own_final_point(const proto::ReplicationState& replica) {
+  const proto::RecoveryPoint& point = get_newest_point(replica);
+  return point.is_final() &&
+         replica.membership().diverged_snapshot_name() == make_diverged_snapshot_name(point);
+}
 
 }  // namespace
 
@@ -71,6 +103,7 @@ Task<Status> ReplicationSender::read_local_state() {
     co_return make_error(ErrorCode::kStaleRequest, "replication '{}' has left the pool", name_);
   }
   local_ = result->replication().replications(0);
+  local_level_ = result->feature_level();
   co_return Status();
 }
 
@@ -92,13 +125,22 @@ Task<Status> ReplicationSender::read_remote_state() {
   }
   if (!remote) co_return make_remote_error(remote.error());
   remote_ = std::move(*remote);
+  has_seen_replica_ |= !remote_.get_state().volume_names().empty();
   co_return Status();
 }
 
 Task<Result<RemoteReplication>> ReplicationSender::locate_replica(bool checks_names) {
   proto::MoveQuery query = make_describe_query(name_);
   *query.mutable_replication()->mutable_describe()->mutable_volume_names() = local_.volume_names();
-  return (*dependencies_.remote_cluster)->locate_replication(std::move(query), checks_names);
+  // The points from before a promotion tell of this site's replica, and not of the remote's.
+  const auto follows_update = [this](const State::Point& point) {
+    return point.point().previous_unix_milliseconds() != 0 &&
+           point.point().generation() >= local_.membership().generation();
+  };
+  const bool had_replica =
+      has_seen_replica_ || std::ranges::any_of(local_.points(), follows_update);
+  return (*dependencies_.remote_cluster)
+      ->locate_replication(std::move(query), checks_names, had_replica);
 }
 
 // A pool checks only its own names, and the remote's managers learn of new ones afterwards.
@@ -108,9 +150,15 @@ Task<Status> ReplicationSender::check_remote_names() {
 }
 
 Task<Result<Duration>> ReplicationSender::update_replica() {
+  if (const Status status = check_generation(); !status) {
+    report_.set_remote_state(ReplicationReport::REPLICA_OF_LATER_SOURCE);
+    report_recovery_point(nullptr);
+    co_return forward_error(status);
+  }
   const proto::RecoveryPoint remote_point = get_newest_point(remote_.get_state());
   report_.set_remote_state(ReplicationReport::ACCEPTING);
-  report_.set_recovery_unix_milliseconds(remote_point.unix_milliseconds());
+  report_recovery_point(
+      is_own_final_point(remote_.get_state()) ? nullptr : find_newest_point(remote_.get_state()));
   if (find_point(local_, remote_point.id()) != nullptr) report_.set_is_established(true);
   const bool is_checkpointed = track_remote_checkpoints();
   if (has_final_point(local_) && get_newest_point(local_).id() == remote_point.id()) {
@@ -118,6 +166,8 @@ Task<Result<Duration>> ReplicationSender::update_replica() {
     co_return co_await become_replica(remote_point.id(), std::nullopt);
   }
   Status status = co_await prune_points();
+  if (status) status = co_await forget_released_points();
+  if (status) status = co_await replace_failed_point();
   if (status && find_unsent_point() == nullptr) {
     const Duration delay = get_time_until_next_point();
     if (delay > kRemotePollInterval) co_return kRemotePollInterval;
@@ -133,6 +183,39 @@ Task<Result<Duration>> ReplicationSender::update_replica() {
   }
   if (!status) co_return forward_error(status);
   co_return Duration::zero();
+}
+
+// A source that was lost before a failover and a failback may return with its credential.
+Status ReplicationSender::check_generation() const {
+  const State& remote = remote_.get_state();
+  const uint64_t remote_point_id = get_newest_point(remote).id();
+  // An operator has created it again, which is the way to overwrite any replica.
+  const bool is_new = local_.points().empty() && local_.membership().released_point_ids().empty() &&
+                      local_.membership().generation() == 0;
+  // A replica below feature level 6 keeps the generation of a promotion that it has undone.
+  const bool has_undone_promotion =
+      find_point(local_, remote_point_id) != nullptr ||
+      has_released_point(local_, remote_point_id) ||
+      (is_own_final_point(remote) && get_newest_point(remote).unix_milliseconds() != 0);
+  if (get_generation(remote) <= get_generation(local_) || is_new || has_undone_promotion) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the replica of remote '{}' follows another source, which was promoted after "
+      "this one; stop this cluster's hosts, and run 'pairstore replication delete {}' "
+      "here",
+      local_.membership().remote_name(), name_);
+}
+
+Task<Status> ReplicationSender::forget_released_points() {
+  if (local_.membership().released_point_ids().empty() ||
+      find_point(local_, checkpointed_point_id_) == nullptr) {
+    co_return Status();
+  }
+  proto::ReplicationCommand command;
+  command.mutable_forget_released_points();
+  const Status status = co_await execute_replication_command(*local_client_, name_, command);
+  // A move refuses it, and omits the IDs by itself.
+  co_return !status && status.error().code == ErrorCode::kFailedPrecondition ? Status() : status;
 }
 
 bool ReplicationSender::track_remote_checkpoints() {
@@ -154,18 +237,39 @@ Task<Status> ReplicationSender::prune_points() {
   if (find_point(local_, checkpointed_point_id_) == nullptr) co_return Status();
   for (const State::Point& point : local_.points()) {
     if (point.point().id() == checkpointed_point_id_) break;
-    proto::Command command;
-    proto::Command::SnapshotSet& deletion = *command.mutable_delete_snapshot();
-    deletion.set_name(make_point_snapshot_name(point.point()));
-    deletion.set_is_pruning(true);
-    for (const State::Image& image : point.images()) {
-      if (!image.is_retained()) deletion.add_volume_names(image.volume().name());
-    }
-    if (deletion.volume_names().empty()) continue;
-    const Status status = co_await local_client_->execute_command(command);
-    if (!status && status.error().code != ErrorCode::kNotFound) co_return status;
+    const Status status = co_await delete_point(point);
+    if (!status) co_return status;
   }
   co_return Status();
+}
+
+Task<Status> ReplicationSender::delete_point(const State::Point& point) {
+  proto::Command command;
+  proto::Command::SnapshotSet& deletion = *command.mutable_delete_snapshot();
+  deletion.set_name(make_point_snapshot_name(point.point()));
+  deletion.set_is_pruning(true);
+  for (const State::Image& image : point.images()) {
+    if (!image.is_retained()) deletion.add_volume_names(image.volume().name());
+  }
+  if (deletion.volume_names().empty()) co_return Status();
+  const Status status = co_await local_client_->execute_command(command);
+  co_return !status && status.error().code == ErrorCode::kNotFound ? Status() : status;
+}
+
+Task<Status> ReplicationSender::replace_failed_point() {
+  const State::Point* unsent = find_unsent_point();
+  // The rest of a point with a retained image would be sent as if it were whole.
+  if (unsent == nullptr || unsent->point().id() != failed_point_id_ || unsent->point().is_final() ||
+      runtime_.get_time() < replacement_time_ ||
+      std::ranges::any_of(unsent->images(), &State::Image::is_retained)) {
+    co_return Status();
+  }
+  record_probe("replication.point_replaced");
+  const State::Point failed = *unsent;
+  Status status = co_await take_point();
+  if (status) status = co_await delete_point(failed);
+  if (!status) co_return status;
+  co_return co_await read_local_state();
 }
 
 const proto::ReplicationState::Point* ReplicationSender::find_unsent_point() const {
@@ -182,10 +286,12 @@ Duration ReplicationSender::get_time_until_next_point() const {
   const proto::RecoveryPoint& point = get_newest_point(remote_.get_state());
   const Duration age =
       runtime_.get_unix_time() - std::chrono::milliseconds(point.unix_milliseconds());
-  // A negative age follows a step of the wall clock.
+  // A negative age follows a step of the wall clock. The replica learns of a promotion only from a
+  // point, and until then would take the same generation at its own.
   if (local_.membership().role() == ReplicationMembership::DEMOTED ||
       find_point(local_, point.id()) == nullptr || age < Duration::zero() ||
-      remote_.get_state().volume_names_size() < local_.volume_names_size()) {
+      !has_all_volumes(find_newest_point(remote_.get_state()), local_) ||
+      point.generation() < get_generation(local_)) {
     return Duration::zero();
   }
   return std::chrono::seconds(local_.membership().interval_seconds()) - age;
@@ -206,9 +312,18 @@ Task<Status> ReplicationSender::send_point(const State::Point& point) {
                               },
                           .check_new_names = [this] { return check_remote_names(); }};
   const Task<> reporting = report_during_copy();
+  const TimePoint start_time = runtime_.get_time();
   const Status status = co_await transfer_update(transfer);
+  if (!status && depends_on_contents(status.error().code) &&
+      std::exchange(failed_point_id_, point.point().id()) != point.point().id()) {
+    const Duration interval = std::chrono::seconds(local_.membership().interval_seconds());
+    replacement_time_ = start_time + std::max(interval, kReplacementDelayFactor *
+                                                            (runtime_.get_time() - start_time));
+  }
   if (!status) co_return make_remote_error(status.error());
-  report_.set_recovery_unix_milliseconds(point.point().unix_milliseconds());
+  has_seen_replica_ = true;
+  report_.set_remote_state(ReplicationReport::ACCEPTING);
+  report_recovery_point(&point);
   co_return Status();
 }
 
@@ -219,8 +334,7 @@ Task<Result<Duration>> ReplicationSender::yield_to_remote_source() {
   report_.set_remote_state(is_remote_older ? ReplicationReport::PROMOTED_EARLIER
                                            : ReplicationReport::PROMOTED_LATER);
   const State::Point* common = find_common_point(local_, remote);
-  report_.set_recovery_unix_milliseconds(common == nullptr ? 0
-                                                           : common->point().unix_milliseconds());
+  report_recovery_point(common);
   // The generations of a replication that one site has created again are unrelated.
   if (local_.membership().role() == ReplicationMembership::SOURCE &&
       (common == nullptr || get_generation(remote) == get_generation(local_))) {
@@ -287,7 +401,12 @@ Task<Status> ReplicationSender::take_point() {
   point.set_number(std::max(get_newest_point(local_).number(), get_newest_point(remote).number()) +
                    1);
   point.set_generation(std::max(get_generation(local_), has_replica ? get_generation(remote) : 0));
-  point.set_previous_unix_milliseconds(report_.recovery_unix_milliseconds());
+  const auto is_replicated = [this](const std::string& uuid) {
+    return std::ranges::count(report_.recovery_volume_uuids(), uuid) > 0;
+  };
+  if (std::ranges::all_of(local_.volume_uuids(), is_replicated)) {
+    point.set_previous_unix_milliseconds(report_.recovery_unix_milliseconds());
+  }
   point.set_is_final(local_.membership().role() == ReplicationMembership::DEMOTED);
   snapshots.set_name(make_point_snapshot_name(point));
   snapshots.set_unix_time(runtime_.get_unix_time() / std::chrono::seconds(1));
@@ -306,9 +425,20 @@ Task<Result<Duration>> ReplicationSender::become_replica(uint64_t base_point_id,
   reversal.set_base_point_id(base_point_id);
   if (diverged_bytes) reversal.set_diverged_bytes(*diverged_bytes);
   reversal.set_remote_generation(get_generation(remote_.get_state()));
+  reversal.set_lacks_common_point(supports_feature(local_level_, Feature::kStrictReplication) &&
+                                  find_point(remote_.get_state(), base_point_id) == nullptr);
   const Status status = co_await execute_replication_command(*local_client_, name_, command);
   if (!status) co_return forward_error(status);
   co_return kRemotePollInterval;
+}
+
+void ReplicationSender::report_recovery_point(const State::Point* point) {
+  report_.set_recovery_unix_milliseconds(point == nullptr ? 0 : point->point().unix_milliseconds());
+  report_.clear_recovery_volume_uuids();
+  if (point == nullptr) return;
+  for (const State::Image& image : point->images()) {
+    report_.add_recovery_volume_uuids(image.volume().uuid());
+  }
 }
 
 Task<> ReplicationSender::send_report() {
@@ -325,7 +455,9 @@ Task<> ReplicationSender::report_during_copy() {
     if (std::exchange(update_bytes, report_.update_bytes()) != report_.update_bytes()) {
       progress_time = runtime_.get_time();
       report_.clear_obstacle();
+      report_.set_remote_state(ReplicationReport::ACCEPTING);
     } else if (runtime_.get_time() - progress_time >= kReplicationRequestTimeout) {
+      report_.set_remote_state(ReplicationReport::UNKNOWN);
       report_.set_obstacle(fmt::format(
           "pool {} of remote '{}' has acknowledged no data for {} s; check it and the network",
           remote_.pool->get_name(), local_.membership().remote_name(),

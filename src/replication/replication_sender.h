@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/feature_level.h"
 #include "replication/remote_cluster.h"
 
 namespace pairstore {
@@ -32,9 +33,15 @@ class ReplicationSender {
 
   // These are for a remote that has a replica, or nothing.
   Task<Result<Duration>> update_replica();
+  // Fails if the replica has followed a source that was promoted after this one.
+  [[nodiscard]] Status check_generation() const;
+  Task<Status> forget_released_points();
   // Returns true if no rollback of the remote pool can undo its newest point.
   bool track_remote_checkpoints();
   Task<Status> prune_points();
+  Task<Status> delete_point(const State::Point& point);
+  // Takes a newer point instead of the one that has failed, once that is due.
+  Task<Status> replace_failed_point();
   [[nodiscard]] const State::Point* find_unsent_point() const;
   [[nodiscard]] Duration get_time_until_next_point() const;
   Task<Status> send_point(const State::Point& point);
@@ -46,6 +53,8 @@ class ReplicationSender {
   Task<Status> take_point();
   Task<Result<Duration>> become_replica(uint64_t base_point_id,
                                         std::optional<uint64_t> diverged_bytes);
+  // point is the replica's newest, or null.
+  void report_recovery_point(const State::Point* point);
   Task<> send_report();
   Task<> report_during_copy();
   [[nodiscard]] std::unexpected<Error> make_remote_error(const Error& error) const;
@@ -55,11 +64,16 @@ class ReplicationSender {
   const std::string& name_;
   std::shared_ptr<PoolClient> local_client_;
   State local_;
-  RemoteReplication remote_;  // Its pool is null while the replica's location is unknown.
+  FeatureLevel local_level_ = kFirstFeatureLevel;
+  bool has_seen_replica_ = false;  // With a complete first copy.
+  RemoteReplication remote_;       // Its pool is null while the replica's location is unknown.
   // The ID of each point that remote_.pool has had since its checkpoint, and its journal's head
   // then.
   std::deque<std::pair<uint64_t, uint64_t>> uncheckpointed_points_;
   uint64_t checkpointed_point_id_ = 0;
+  // The point whose contents the last update could not read or store, and when to replace it.
+  uint64_t failed_point_id_ = 0;
+  TimePoint replacement_time_;
   proto::ReplicationReport report_;
   Task<> task_;
 };

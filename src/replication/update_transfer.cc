@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "copier/range_copier.h"
+#include "protocol/feature_level.h"
 #include "protocol/replication_rules.h"
 
 namespace pairstore {
@@ -94,18 +95,28 @@ class UpdateSender {
     }
     if (!status) co_return status;
     record_probe("replication.update_copied");
-    ReplicationCommand command;
+    ReplicationCommand command = make_update_command();
     *command.mutable_commit_update() = progress_;
     co_return co_await execute_replication_command(control_, name_, command);
   }
 
  private:
+  [[nodiscard]] ReplicationCommand make_update_command() const {
+    ReplicationCommand command;
+    const uint64_t point_id = get_newest_point(transfer_.remote.get_state()).id();
+    if (supports_feature(transfer_.remote.result.feature_level(), Feature::kStrictReplication) &&
+        has_released_point(transfer_.local, point_id)) {
+      command.set_released_point_id(point_id);
+    }
+    return command;
+  }
+
   Task<Status> open_update() {
     ReplicationState remote = transfer_.remote.get_state();
     if (has_update(remote, plan_)) {
       record_probe("replication.update_resumed");
     } else {
-      ReplicationCommand command;
+      ReplicationCommand command = make_update_command();
       *command.mutable_begin_update() = plan_;
       const Status status = co_await execute_replication_command(control_, name_, command);
       if (!status) co_return status;

@@ -114,13 +114,20 @@ Status test_replica(const ApiCaller& api, const ReplicationArguments& arguments)
 }
 
 Status promote_replica(const ApiCaller& api, const ReplicationArguments& arguments) {
-  return print_response(api.send_request("POST", arguments.get_path("/promote")), arguments.is_json,
-                        [](const Json& replication) {
-                          fmt::print(
-                              "promoted {}; they have every write before the recovery point {}\n",
-                              join_names(replication["volumes"]),
-                              get_text_member(replication, "promoted_point"));
-                        });
+  return print_response(
+      api.send_request("POST", arguments.get_path("/promote")), arguments.is_json,
+      [](const Json& replication) {
+        if (replication["promoted_point"].is_null()) {
+          fmt::print(
+              "cancelled the reversal; {} have the writes of this cluster, "
+              "and none that '{}' may have taken since a promotion\n",
+              join_names(replication["volumes"]), get_text_member(replication, "remote"));
+          return;
+        }
+        fmt::print("promoted {}; they have every write before the recovery point {}\n",
+                   join_names(replication["volumes"]),
+                   get_text_member(replication, "promoted_point"));
+      });
 }
 
 Status reverse_replication(const ApiCaller& api, const ReplicationArguments& arguments) {
@@ -135,9 +142,11 @@ Status reverse_replication(const ApiCaller& api, const ReplicationArguments& arg
   }
   return print_response(replication, arguments.is_json, [](const Json& entry) {
     if (entry["role"] != "replica") return;
-    fmt::print("{} are now a replica of '{}', at the recovery point {}\n",
-               join_names(entry["volumes"]), get_text_member(entry, "remote"),
-               get_text_member(entry, "recovery_point"));
+    fmt::print("{} are now a replica of '{}', {}\n", join_names(entry["volumes"]),
+               get_text_member(entry, "remote"),
+               entry["recovery_point"].is_null()
+                   ? "without a recovery point until a full copy has arrived"
+                   : "at the recovery point " + get_text_member(entry, "recovery_point"));
     if (!entry["diverged"].is_null()) fmt::print("{}\n", describe_divergence(entry));
   });
 }

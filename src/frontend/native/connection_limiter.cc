@@ -27,7 +27,10 @@ Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principa
   }
   const auto entry = counts_.find(credential_id);
   const uint64_t count = entry == counts_.end() ? 0 : entry->second;
-  const uint64_t host_limit = get_host_connection_limit(settings_, mapping_count);
+  const proto::HostRecord* record = hosts == nullptr || !is_valid(credential_id)
+                                        ? nullptr
+                                        : hosts->find_by_name(principal.host_name);
+  const uint64_t host_limit = get_host_connection_limit(settings_, record, mapping_count);
   if (is_registered && count >= host_limit) {
     return make_error(ErrorCode::kUnavailable,
                       "host '{}' has its limit of {} connections; close some or raise "

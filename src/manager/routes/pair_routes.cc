@@ -89,11 +89,33 @@ Status check_no_export_targets(Manager& manager, const Membership& membership,
   return {};
 }
 
+// An unfinished first copy has no named volume.
+Status check_no_replicas(Manager& manager, const PoolLocator& pool, Duration timeout) {
+  proto::MoveQuery query;
+  query.mutable_replication()->set_list_replications("");
+  const auto listing = manager.pools.query_moves({pool}, query, timeout).front();
+  if (!listing) {  // A release without replications does not know the query.
+    return listing.error().code == ErrorCode::kInvalidArgument ? Status() : forward_error(listing);
+  }
+  for (const proto::ReplicationState& state : listing->replication().replications()) {
+    if (!state.volume_names().empty()) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "pool {0} is receiving the first copy of replication '{1}'; wait for that and "
+        "run `pairstore pair drain {2}` again, or restart the copy in another pair "
+        "with `pairstore replication delete {1}`",
+        pool.get_pool().name, state.membership().name(), pool.get_pair().name);
+  }
+  return {};
+}
+
 // Requires that the pair is draining, so that no change that starts after the fence adds a volume.
 Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& pools,
                            Duration timeout) {
   for (const PoolLocator& pool : pools) {
     if (Status fenced = manager.catalog.fence_pool(pool, timeout); !fenced) return fenced;
+    // In this order, a first copy that ends between the two checks has left its volumes.
+    if (Status idle = check_no_replicas(manager, pool, timeout); !idle) return idle;
     const auto contents = manager.pools.query_family(pool, "", timeout);
     if (!contents) return forward_error(contents);
     if (!contents->moving_names().empty()) {
@@ -143,6 +165,8 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
   Json response = Json::object();
+  // A pool that has missed the start of the drain would still take new replicas.
+  if (pools) std::ignore = manager.records.synchronize_pools(request.timeout / 4);
   Status status = manager.catalog.update_membership(
       [&](Membership& membership) -> Status {
         const Membership previous = membership;

@@ -4,6 +4,7 @@
 
 #include "manager/catalog/request_records.h"
 #include "manager/routes/replication_queries.h"
+#include "protocol/feature_level.h"
 #include "protocol/host_protocol.h"
 #include "protocol/host_rules.h"
 #include "protocol/principal.h"
@@ -115,6 +116,21 @@ Status check_remotes_supported(Manager& manager, const std::vector<PoolLocator>&
   return {};
 }
 
+// A pool below feature level 6 would refuse the host record at every synchronization.
+Status check_pair_names_supported(Manager& manager, const std::vector<PoolLocator>& pools,
+                                  Duration timeout) {
+  const auto results = manager.pools.query_moves(pools, make_list_moves_query(), timeout);
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!results[index]) return forward_error(results[index]);
+    if (supports_feature(results[index]->feature_level(), Feature::kStrictReplication)) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "pool {} cannot restrict a remote to --pair yet; upgrade both controllers of {}",
+        pools[index].get_pool().name, pools[index].get_pair().name);
+  }
+  return {};
+}
+
 Result<std::vector<PoolLocator>> select_exported_pools(const Membership& membership,
                                                        const std::vector<std::string>& pair_names) {
   std::vector<PoolLocator> pools = membership.list_member_pools();
@@ -141,10 +157,15 @@ Result<ApiResponse> export_remote(Manager& manager, const ApiRequest& request) {
       membership ? select_exported_pools(*membership, pair_names) : forward_error(membership);
   if (!pools) return forward_error(pools);
   status = check_remotes_supported(manager, membership->list_member_pools(), request.timeout / 2);
+  if (status && !pair_names.empty()) {
+    status =
+        check_pair_names_supported(manager, membership->list_member_pools(), request.timeout / 2);
+  }
   if (!status) return forward_error(status);
 
-  const auto register_remote = [is_rotation, quota_bytes](proto::HostRecord& host) -> Status {
+  const auto register_remote = [&](proto::HostRecord& host) -> Status {
     if (quota_bytes) host.set_quota_bytes(*quota_bytes);
+    host.mutable_replica_pair_names()->Assign(pair_names.begin(), pair_names.end());
     if (is_host_deleted(host)) {
       host.set_registration_id(generate_remote_id());
     } else if (!host.is_remote()) {

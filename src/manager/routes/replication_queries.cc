@@ -12,6 +12,10 @@ Json format_optional_time(int64_t unix_milliseconds) {
   return unix_milliseconds == 0 ? Json() : Json(format_unix_milliseconds(unix_milliseconds));
 }
 
+bool has_volumes(const LocatedReplication& replication) {
+  return !replication.state.volume_names().empty();
+}
+
 std::string_view summarize_replication_state(const proto::ReplicationState& state) {
   const proto::ReplicationReport& report = state.report();
   const bool has_point = state.recovery_unix_milliseconds() != 0;
@@ -62,11 +66,31 @@ Result<LocatedReplication> fetch_replication(Manager& manager, const std::string
        {std::min(timeout, kFirstReplicationLookupTimeout), timeout}) {
     listing = select_replications(manager, name, attempt_timeout);
     if (!listing) return forward_error(listing);
-    if (!listing->replications.empty()) return listing->replications.front();
+    // A complete replica precedes an unfinished first copy of its name.
+    const auto entry = std::ranges::max_element(listing->replications, {}, has_volumes);
+    if (entry != listing->replications.end()) return *entry;
   }
   if (listing->errors.empty()) return make_missing_set_error("replication", name);
   return make_error(listing->errors.front().code, "cannot look up replication '{}': {}", name,
                     listing->errors.front().message);
+}
+
+Status check_single_replica(Manager& manager, const std::string& name, Duration timeout) {
+  Result<ReplicationListing> listing =
+      select_replications(manager, name, std::min(timeout, kFirstReplicationLookupTimeout));
+  if (!listing) return forward_error(listing);
+  std::vector<LocatedReplication>& copies = listing->replications;
+  std::erase_if(copies, std::not_fn(has_volumes));
+  if (copies.size() < 2) return {};
+  const auto describe_copy = [](const LocatedReplication& copy) {
+    return fmt::format("pool {} at {}", copy.pool.get_pool().name,
+                       format_unix_milliseconds(copy.state.recovery_unix_milliseconds()));
+  };
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "replication '{0}' has two replicas, in {1} and in {2}; if 'pairstore volume "
+                    "list' shows the older one, run 'pairstore replication delete {0}' once, and "
+                    "delete its volumes",
+                    name, describe_copy(copies[0]), describe_copy(copies[1]));
 }
 
 Json describe_located_replication(const LocatedReplication& replication) {

@@ -22,6 +22,9 @@ Result<ReplicationListing> select_replications(Manager& manager, const std::stri
 // Fails with kNotFound only if every pool has answered.
 Result<LocatedReplication> fetch_replication(Manager& manager, const std::string& name,
                                              Duration timeout);
+// Fails if two pools have volumes of the replication. A source of release 0.2.0 creates a second
+// replica once the first has moved to a pair that its credential lacks.
+Status check_single_replica(Manager& manager, const std::string& name, Duration timeout);
 Json describe_located_replication(const LocatedReplication& replication);
 
 // Returns the serialized proto::RemoteSite of each remote that has been added, by name.

@@ -134,6 +134,9 @@ Status promote_replica(Manager& manager, const ApiRequest& request) {
   const auto replication =
       fetch_requested_replication(manager, request, ObjectReader(request.body));
   if (!replication) return forward_error(replication);
+  const Status status =
+      check_single_replica(manager, replication->state.membership().name(), request.timeout);
+  if (!status) return status;
   ReplicationCommand command;
   command.mutable_promote();
   return change_replication(manager, request, *replication, command);
@@ -156,6 +159,10 @@ Status check_reversal(const proto::ReplicationState& state, bool undoes_promotio
         "replication '{}' has no contact with remote '{}', so nothing was changed: {}",
         membership.name(), membership.remote_name(),
         report.obstacle().empty() ? "it is connecting" : report.obstacle());
+  }
+  if (report.remote_state() == ReplicationReport::REPLICA_OF_LATER_SOURCE) {
+    return make_error(ErrorCode::kFailedPrecondition, "nothing was changed, because {}",
+                      report.obstacle());
   }
   if (report.remote_state() != ReplicationReport::PROMOTED_EARLIER || undoes_promotion) return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -245,7 +252,8 @@ Result<ApiResponse> test_replica(Manager& manager, const ApiRequest& request) {
   const auto replication = fetch_requested_replication(manager, request, body);
   if (!replication) return forward_error(replication);
   const proto::ReplicationState& state = replication->state;
-  if (state.membership().role() != ReplicationMembership::REPLICA || state.volume_names().empty()) {
+  if (state.membership().role() != ReplicationMembership::REPLICA ||
+      state.recovery_unix_milliseconds() == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "this cluster has no complete replica of '{}'; run this command at the "
                       "destination, after the first copy",
@@ -255,6 +263,7 @@ Result<ApiResponse> test_replica(Manager& manager, const ApiRequest& request) {
   if (!has_begun) return forward_error(has_begun);
   Status status =
       *has_begun ? Status() : check_clone_names(manager, state, suffix, request.timeout);
+  if (status) status = check_single_replica(manager, state.membership().name(), request.timeout);
   if (status) status = clone_replica(manager, request, *replication, suffix);
   if (!status) return forward_error(status);
   Json clones = Json::array();

@@ -145,6 +145,9 @@ MoveItem ExportTable::describe_item(const Volume& volume, bool carries_protectio
     proto::PoolTime& end = *entry.mutable_protection()->mutable_lock_end();
     end.set_running_milliseconds(get_remaining_milliseconds(end, catalog_.get_pool_time()));
   }
+  if (entry.protection().has_replication()) {  // The destination may be below feature level 6.
+    entry.mutable_protection()->mutable_replication()->clear_released_point_ids();
+  }
   item.set_catalog_entry(entry.SerializeAsString());
   *item.mutable_access() = access_.describe_exported_volume(volume.id());
   return item;

@@ -1,5 +1,6 @@
 #include "pool/moves/move_queries.h"
 
+#include "pool/replicas/replica_placement.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
 #include "protocol/volume_rules.h"
@@ -187,7 +188,11 @@ MoveQueryHandler::QueryResult MoveQueryHandler::query_replication(CredentialId c
   MoveQueryResult result;
   *result.mutable_replication() = std::move(*answer);
   result.set_feature_level(dependencies_.replication.get_pool_feature_level());
-  if (query.replication().has_describe()) add_space_and_offsets(result);
+  if (!query.replication().has_describe()) return result;
+  add_space_and_offsets(result);
+  if (credential_id == kAdministratorCredentialId) return result;
+  add_replica_placement(dependencies_.state, dependencies_.pool, credential_id,
+                        query.replication().describe(), result);
   return result;
 }
 

@@ -32,6 +32,14 @@ uint64_t count_quota_bytes(const VolumeCatalog& catalog, const std::string& remo
   return size_bytes;
 }
 
+// Otherwise that point remains as an ordinary snapshot, because the source may have lost its data.
+bool supersedes_newest_point(const proto::ReplicationState& state,
+                             const proto::ReplicatedVolume& volume, uint64_t base_point_id,
+                             uint64_t released_point_id) {
+  const uint64_t newest_id = get_newest_point(state).id();
+  return released_point_id == newest_id || (volume.has_base() && base_point_id == newest_id);
+}
+
 Status check_progress(const proto::ReplicationState& state,
                       const proto::ReplicationCommand::UpdateProgress& progress) {
   const auto& images = state.update().images();
@@ -72,26 +80,28 @@ ReplicationTable::Operations ReplicationTable::apply_update_command(const Comman
   }
   if (Status status = check_not_moving(state.volume_names()); !status) return forward_error(status);
   if (command.has_begin_update()) {
-    return begin_update(state, std::move(membership), command.begin_update());
+    return begin_update(state, std::move(membership), command);
   }
-  if (command.has_commit_update()) return commit_update(state, command.commit_update());
+  if (command.has_commit_update()) return commit_update(state, command);
   const Status status = save_progress(state, command.save_progress());
   return status ? Operations() : forward_error(status);
 }
 
 Status ReplicationTable::check_quota(const State& state, const std::string& remote_name,
-                                     const Command::BeginUpdate& command) const {
+                                     const Command::BeginUpdate& command,
+                                     uint64_t released_point_id) const {
   const uint64_t quota_bytes =
       access_.get_hosts().find_by_name(make_remote_host_name(remote_name))->quota_bytes();
   if (quota_bytes == 0) return {};
-  // After any other update than one from the newest point, that point remains as a snapshot.
-  const State::Point* base = command.base_point_id() == get_newest_point(state).id()
-                                 ? find_point(state, command.base_point_id())
-                                 : nullptr;
+  const State::Point* newest = find_point(state, get_newest_point(state).id());
   uint64_t added_bytes = 0;
   for (const proto::ReplicatedVolume& volume : command.volumes()) {
-    const State::Image* image = volume.has_base() ? find_image(base, volume) : nullptr;
-    added_bytes += volume.size_bytes() - (image == nullptr ? 0 : image->volume().size_bytes());
+    const State::Image* image =
+        supersedes_newest_point(state, volume, command.base_point_id(), released_point_id)
+            ? find_image(newest, volume)
+            : nullptr;
+    const uint64_t freed_bytes = image == nullptr ? 0 : image->volume().size_bytes();
+    added_bytes += volume.size_bytes() - std::min(freed_bytes, volume.size_bytes());
   }
   if (added_bytes == 0) return {};
   const uint64_t used_bytes = count_quota_bytes(catalog_, remote_name, state.membership().name());
@@ -105,8 +115,8 @@ Status ReplicationTable::check_quota(const State& state, const std::string& remo
       format_size(added_bytes), format_size(used_bytes), format_size(quota_bytes), remote_name);
 }
 
-Status ReplicationTable::check_update(const State& state,
-                                      const Command::BeginUpdate& command) const {
+Status ReplicationTable::check_update(const State& state, const Command::BeginUpdate& command,
+                                      bool is_strict) const {
   if (Status status = validate_replication_interval(command.interval_seconds()); !status) {
     return status;
   }
@@ -130,7 +140,7 @@ Status ReplicationTable::check_update(const State& state,
   std::set<std::string> names;
   std::set<std::string> uuids;
   for (const proto::ReplicatedVolume& volume : command.volumes()) {
-    if (Status status = check_updated_volume(state, volume); !status) return status;
+    if (Status status = check_updated_volume(state, volume, is_strict); !status) return status;
     if (!names.insert(volume.name()).second || !uuids.insert(volume.uuid()).second) {
       return make_error(ErrorCode::kInvalidArgument, "the update has volume '{}' twice",
                         volume.name());
@@ -150,7 +160,8 @@ Status ReplicationTable::check_update(const State& state,
 }
 
 Status ReplicationTable::check_updated_volume(const State& state,
-                                              const proto::ReplicatedVolume& volume) const {
+                                              const proto::ReplicatedVolume& volume,
+                                              bool is_strict) const {
   const std::string& name = volume.name();
   Status status = validate_volume_name(name);
   if (status) status = validate_volume_size(volume.size_bytes());
@@ -162,7 +173,9 @@ Status ReplicationTable::check_updated_volume(const State& state,
   const Volume* existing = catalog_.find_by_name(name);
   const bool is_member = absl::c_linear_search(state.volume_names(), name);
   if (is_member && existing->uuid() == volume.uuid()) return {};
-  if ((existing != nullptr && !is_member) || catalog_.has_volume_with_uuid(volume.uuid())) {
+  const bool is_renamed = is_strict && absl::c_linear_search(state.volume_uuids(), volume.uuid());
+  if ((existing != nullptr && !is_member) ||
+      (!is_renamed && catalog_.has_volume_with_uuid(volume.uuid()))) {
     return make_error(ErrorCode::kAlreadyExists,
                       "the destination has another volume with the name or UUID of '{}'; delete it "
                       "there",
@@ -173,9 +186,11 @@ Status ReplicationTable::check_updated_volume(const State& state,
 
 ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
                                                             proto::ReplicationMembership membership,
-                                                            const Command::BeginUpdate& command) {
-  Status status = check_update(state, command);
-  if (status) status = check_quota(state, membership.remote_name(), command);
+                                                            const Command& request) {
+  const Command::BeginUpdate& command = request.begin_update();
+  Status status = check_update(state, command, request.has_strict_rules());
+  if (status)
+    status = check_quota(state, membership.remote_name(), command, request.released_point_id());
   if (!status) return forward_error(status);
   record_probe("replication.update_begun");
   OperationList operations;
@@ -216,8 +231,10 @@ Status ReplicationTable::save_progress(const State& state,
   return {};
 }
 
-ReplicationTable::Operations ReplicationTable::commit_update(
-    const State& state, const Command::UpdateProgress& progress) {
+ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
+                                                             const Command& command) {
+  const Command::UpdateProgress& progress = command.commit_update();
+  const bool is_strict = command.has_strict_rules();
   if (Status status = check_progress(state, progress); !status) return forward_error(status);
   const State::Point& update = state.update();
   for (int index = 0; index < update.images_size(); ++index) {
@@ -227,7 +244,7 @@ ReplicationTable::Operations ReplicationTable::commit_update(
                         volume.name(), progress.copied_offsets(index));
     }
     // Either name can have been taken since the update began.
-    Status status = check_updated_volume(state, volume);
+    Status status = check_updated_volume(state, volume, is_strict);
     if (status) {
       status = catalog_.check_new_volume(
           make_snapshot_name(volume.name(), make_point_snapshot_name(update.point())), 0);
@@ -237,13 +254,30 @@ ReplicationTable::Operations ReplicationTable::commit_update(
 
   record_probe("replication.update_committed");
   OperationList operations;
+  std::map<VolumeId, Predecessor> predecessors;  // By staging ID.
   for (const State::Image& image : update.images()) {
-    remove_replaced_volume(image.volume(), operations);
-    publish_image(image, operations);
+    const Volume* volume = is_strict ? find_predecessor(state, image.volume()) : nullptr;
+    if (volume != nullptr)
+      predecessors[image.id()] = {*volume, access_.describe_volume(volume->id())};
+  }
+  // First, so that no two volumes have one UUID, even if the source has swapped names.
+  for (const auto& [staging_id, predecessor] : predecessors) {
+    const Volume* volume = catalog_.find_by_id(predecessor.volume.id());
+    if (volume != nullptr) remove_replaced_volume(*volume, operations);
+  }
+  for (const State::Image& image : update.images()) {
+    const Volume* volume = catalog_.find_by_name(image.volume().name());
+    if (volume != nullptr && volume->uuid() != image.volume().uuid()) {
+      remove_replaced_volume(*volume, operations);
+    }
+    const auto entry = predecessors.find(image.id());
+    publish_image(image, entry == predecessors.end() ? nullptr : &entry->second, is_strict,
+                  operations);
   }
   for (const std::string& name : state.volume_names()) {
     const auto get_name = [](const State::Image& image) { return image.volume().name(); };
-    if (std::ranges::count(update.images(), name, get_name) == 0) {
+    if (std::ranges::count(update.images(), name, get_name) == 0 &&
+        catalog_.find_by_name(name) != nullptr) {
       remove_member(state, name, operations);
     }
   }
@@ -251,10 +285,10 @@ ReplicationTable::Operations ReplicationTable::commit_update(
     for (const State::Image& image : point.images()) {
       const State::Image* successor = find_image(&update, image.volume());
       if (successor == nullptr) continue;
-      // A source that lacks the replica's newest point may have lost what that point has.
       const bool is_superseded =
           &point != &*state.points().rbegin() ||
-          (successor->volume().has_base() && state.update_base_point_id() == point.point().id());
+          supersedes_newest_point(state, successor->volume(), state.update_base_point_id(),
+                                  command.released_point_id());
       if (!is_superseded) {
         catalog_.update_protection(image.id(), &proto::VolumeProtection::clear_recovery_point);
       } else if (!image.is_retained()) {
@@ -265,30 +299,56 @@ ReplicationTable::Operations ReplicationTable::commit_update(
   return operations;
 }
 
-void ReplicationTable::remove_replaced_volume(const proto::ReplicatedVolume& source,
-                                              OperationList& operations) {
-  const Volume* volume = catalog_.find_by_name(source.name());
-  if (volume == nullptr || volume->uuid() == source.uuid()) return;
-  for (const Volume& snapshot : catalog_.select_volumes(volume->name() + kSnapshotSeparator)) {
+const Volume* ReplicationTable::find_predecessor(const State& state,
+                                                 const proto::ReplicatedVolume& source) const {
+  const auto uuid = absl::c_find(state.volume_uuids(), source.uuid());
+  if (uuid == state.volume_uuids().end()) return catalog_.find_by_name(source.name());
+  const std::string& name =
+      state.volume_names(static_cast<int>(uuid - state.volume_uuids().begin()));
+  return name == source.name() ? nullptr : catalog_.find_by_name(name);
+}
+
+void ReplicationTable::remove_replaced_volume(const Volume& volume, OperationList& operations) {
+  for (const Volume& snapshot : catalog_.select_volumes(volume.name() + kSnapshotSeparator)) {
     if (!snapshot.protection().has_recovery_point()) continue;
     catalog_.update_protection(snapshot.id(), &proto::VolumeProtection::clear_recovery_point);
   }
-  operations.push_back(catalog_.remove_volume(volume->id()));
+  operations.push_back(catalog_.remove_volume(volume.id()));
 }
 
-void ReplicationTable::publish_image(const State::Image& image, OperationList& operations) {
+void ReplicationTable::add_replica_volume(const proto::ReplicatedVolume& source,
+                                          const Predecessor* predecessor) {
+  Volume attributes;
+  attributes.set_name(source.name());
+  attributes.set_uuid(source.uuid());
+  if (predecessor != nullptr) {
+    if (predecessor->volume.has_limits())
+      *attributes.mutable_limits() = predecessor->volume.limits();
+    *attributes.mutable_protection() = predecessor->volume.protection();
+    attributes.mutable_protection()->clear_clone_source();
+  }
+  attributes.mutable_protection()->set_origin_uuid(source.uuid());
+  const VolumeId volume_id = catalog_.add_hidden_volume(0, source.size_bytes()).target_id;
+  catalog_.publish_hidden_volume(volume_id, std::move(attributes));
+  if (predecessor != nullptr) {
+    proto::VolumeAccess access;
+    *access.mutable_mappings() = predecessor->access.mappings();
+    // A host that has scanned the predecessor must not take this volume for it.
+    for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();
+    access_.import_volume(volume_id, std::move(access));
+  }
+  access_.set_shared(volume_id, source.is_shared());
+}
+
+void ReplicationTable::publish_image(const State::Image& image, const Predecessor* predecessor,
+                                     bool is_strict, OperationList& operations) {
   const proto::ReplicaStaging staging = catalog_.find_by_id(image.id())->protection().staging();
   const proto::ReplicatedVolume& source = image.volume();
-  if (catalog_.find_by_name(source.name()) == nullptr) {
-    Volume attributes;
-    attributes.set_name(source.name());
-    attributes.set_uuid(source.uuid());
-    attributes.mutable_protection()->set_origin_uuid(source.uuid());
-    const VolumeId volume_id = catalog_.add_hidden_volume(0, source.size_bytes()).target_id;
-    catalog_.publish_hidden_volume(volume_id, std::move(attributes));
-    access_.set_shared(volume_id, source.is_shared());
-  }
+  if (catalog_.find_by_name(source.name()) == nullptr) add_replica_volume(source, predecessor);
   const Volume& volume = *catalog_.find_by_name(source.name());
+  if (is_strict && access_.get_claims().is_shared(volume.id()) != source.is_shared()) {
+    access_.set_shared(volume.id(), source.is_shared());
+  }
   catalog_.update_protection(volume.id(), [&staging](proto::VolumeProtection& protection) {
     *protection.mutable_replication() = staging.membership();
     protection.set_sender_name(staging.membership().remote_name());

@@ -3,6 +3,20 @@
 #include "config/units.h"
 
 namespace pairstore {
+namespace {
+
+// For a source, whose replica lacks the volumes that were added after its newest point.
+bool has_replica_all_volumes(const proto::ReplicationState& state) {
+  if (!state.report().has_recovery_unix_milliseconds()) {
+    return !state.points().empty() &&
+           state.points().rbegin()->images_size() == state.volume_names_size();
+  }
+  return absl::c_all_of(state.volume_uuids(), [&state](const std::string& uuid) {
+    return absl::c_linear_search(state.report().recovery_volume_uuids(), uuid);
+  });
+}
+
+}  // namespace
 
 Result<proto::ReplicationQueryResult> ReplicationMonitor::answer_query(
     const proto::ReplicationQuery& query, CredentialId credential_id) {
@@ -40,7 +54,9 @@ void ReplicationMonitor::record_command(const proto::ReplicationCommand& command
   const auto state = describe_replication(state_.get_catalog(), state_.get_access(), name);
   if (!state) return;
   const proto::ReplicationMembership& membership = state->membership();
-  if (command.has_promote()) {
+  if (command.has_promote() && membership.promoted_unix_milliseconds() == 0) {
+    logger_.log_warning("replication {} was promoted, which has cancelled its reversal", name);
+  } else if (command.has_promote()) {
     logger_.log_warning("replication {} was promoted at its recovery point of {}", name,
                         format_unix_milliseconds(membership.promoted_unix_milliseconds()));
   } else if (membership.diverged_snapshot_name().empty()) {
@@ -81,7 +97,8 @@ std::optional<proto::ReplicationState> ReplicationMonitor::summarize_replication
     membership.clear_diverged_snapshot_name();
   }
   int64_t recovery_time = get_newest_point(*state).unix_milliseconds();
-  if (membership.role() != proto::ReplicationMembership::REPLICA) {
+  const bool is_replica = membership.role() == proto::ReplicationMembership::REPLICA;
+  if (!is_replica) {
     if (const auto entry = reports_.find(name); entry != reports_.end()) {
       *state->mutable_report() = entry->second;
     }
@@ -90,11 +107,15 @@ std::optional<proto::ReplicationState> ReplicationMonitor::summarize_replication
                         ? state->report().recovery_unix_milliseconds()
                         : get_newest_point(*state).previous_unix_milliseconds();
   }
-  state->set_recovery_unix_milliseconds(recovery_time);
+  if (is_replica || has_replica_all_volumes(*state)) {
+    state->set_recovery_unix_milliseconds(recovery_time);
+  }
   const int64_t now = clock_.get_unix_time() / std::chrono::milliseconds(1);
   state->set_lag_milliseconds(std::max<int64_t>(
       now - (recovery_time != 0 ? recovery_time : membership.start_unix_milliseconds()), 0));
   state->clear_points();
+  state->clear_volume_uuids();
+  if (state->has_report()) state->mutable_report()->clear_recovery_volume_uuids();
   if (state->has_update()) state->mutable_update()->clear_images();
   return state;
 }

@@ -9,6 +9,8 @@ namespace {
 
 using Membership = proto::ReplicationMembership;
 
+constexpr int kMaxReleasedPointCount = 16;
+
 // Succeeds for null.
 Status check_source_volume(const Volume* volume) {
   const Membership* membership = find_membership(volume);
@@ -56,13 +58,15 @@ Status ReplicationTable::check_command(const proto::Command& command) const {
   return {};
 }
 
-Status ReplicationTable::check_readable(const Volume& volume) const {
-  // No update is applied during a move, whose copier may read the volume.
-  if (volume.protection().replication().role() == Membership::SOURCE ||
-      is_volume_moving(exports_, volume.name())) {
-    return {};
+Status ReplicationTable::check_readable(const Volume& volume, CredentialId credential_id,
+                                        bool is_from_mover) const {
+  if (volume.protection().replication().role() == Membership::SOURCE) return {};
+  // No update is applied during a move, whose mover and copier may read the volume.
+  if (credential_id != kAdministratorCredentialId || !is_volume_moving(exports_, volume.name())) {
+    return make_replica_error(ErrorCode::kPermissionDenied, volume);
   }
-  return make_replica_error(ErrorCode::kPermissionDenied, volume);
+  // After a takeover, the pool knows the mover only from its next round, which this error starts.
+  return is_from_mover ? Status() : make_replica_error(ErrorCode::kStaleRequest, volume);
 }
 
 Status ReplicationTable::check_new_point(const proto::Command::SnapshotSet& command) const {
@@ -112,7 +116,8 @@ ReplicationTable::Operations ReplicationTable::apply_command(const Command& comm
                                                              CredentialId credential_id) {
   const std::string& name = command.name();
   if (Status status = validate_replication_name(name); !status) return forward_error(status);
-  const std::optional<State> state = describe_replication(catalog_, access_, name);
+  const bool is_strict = command.has_strict_rules();
+  const std::optional<State> state = describe_replication(catalog_, access_, name, is_strict);
   if (!state && catalog_.get_protection_index().get_replications().contains(name)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "replication '{}' is in the cutover of a move", name);
@@ -126,6 +131,7 @@ ReplicationTable::Operations ReplicationTable::apply_command(const Command& comm
                       "replication '{}' already exists; choose another name", name);
   }
   if (!state) return make_missing_set_error("replication", name);
+  if (is_strict && command.has_release_points()) return release_points(*state, is_strict);
   if (Status status = check_not_moving(state->volume_names()); !status)
     return forward_error(status);
   OperationList operations;
@@ -142,18 +148,19 @@ ReplicationTable::Operations ReplicationTable::apply_command(const Command& comm
     case Command::kRemoveVolumes:
       return remove_volumes(*state, command.remove_volumes().volume_names());
     case Command::kPromote:
-      return promote_volumes(*state);
+      return promote_volumes(*state, is_strict);
     case Command::kDemote:
       return make_no_operations(demote_volumes(*state, command.demote()));
     case Command::kBecomeReplica:
-      return become_replica(*state, command.become_replica());
+      return become_replica(*state, command.become_replica(), is_strict);
     case Command::kReleasePoints:
-      discard_update(*state, operations);
-      if (state->membership().role() != Membership::SOURCE) return operations;
-      for (const State::Point& point : state->points()) {
-        for (const State::Image& image : point.images()) retire_image(image, operations);
-      }
+      return release_points(*state, is_strict);
+    case Command::kForgetReleasedPoints: {
+      Membership membership = state->membership();
+      membership.clear_released_point_ids();
+      set_membership(state->volume_names(), membership);
       return operations;
+    }
     default:
       return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
   }
@@ -231,7 +238,7 @@ ReplicationTable::Operations ReplicationTable::remove_volumes(const State& state
   return operations;
 }
 
-ReplicationTable::Operations ReplicationTable::promote_volumes(const State& state) {
+ReplicationTable::Operations ReplicationTable::promote_volumes(const State& state, bool is_strict) {
   Membership membership = state.membership();
   if (membership.role() == Membership::SOURCE) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -245,8 +252,20 @@ ReplicationTable::Operations ReplicationTable::promote_volumes(const State& stat
         "replication '{}' has no recovery point, because its first copy is unfinished",
         membership.name());
   }
+  if (membership.role() == Membership::REPLICA && !state.points().empty() &&
+      get_newest_point(state).unix_milliseconds() == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "replication '{0}' has no recovery point, because its copy from '{1}' is "
+                      "unfinished; the volumes have only this cluster's writes from before the "
+                      "reversal, and 'pairstore replication delete {0}' puts those into service",
+                      membership.name(), membership.remote_name());
+  }
   record_probe("replication.promoted");
   clear_sender_names(state);
+  if (is_strict && membership.role() == Membership::DEMOTED) {
+    cancel_reversal(state);
+    return {};
+  }
   const int64_t now = catalog_.get_pool_time().unix_milliseconds();
   // DEMOTED volumes have all their writes.
   membership.set_promoted_unix_milliseconds(
@@ -258,6 +277,43 @@ ReplicationTable::Operations ReplicationTable::promote_volumes(const State& stat
   set_membership(state.volume_names(), membership);
   OperationList operations;
   discard_update(state, operations);
+  return operations;
+}
+
+// The generation stays, because these volumes are no newer than before. The other site may have
+// later writes, so there is no recovery point to state.
+void ReplicationTable::cancel_reversal(const State& state) {
+  Membership membership = state.membership();
+  membership.set_role(Membership::SOURCE);
+  membership.clear_promoted_unix_milliseconds();
+  membership.clear_undoes_promotion();
+  set_membership(state.volume_names(), membership);
+  for (const State::Point& point : state.points()) {
+    update_point(point, &proto::RecoveryPoint::clear_is_final);
+  }
+}
+
+ReplicationTable::Operations ReplicationTable::release_points(const State& state, bool is_strict) {
+  OperationList operations;
+  discard_update(state, operations);
+  Membership membership = state.membership();
+  if (membership.role() != Membership::SOURCE) return operations;
+  const bool is_moving = !check_not_moving(state.volume_names());
+  const auto releasable_points = list_releasable_points(state, exports_, is_strict);
+  auto& released_ids = *membership.mutable_released_point_ids();
+  for (const State::Point& point : state.points()) {
+    if (is_moving && !absl::c_linear_search(releasable_points, &point)) continue;
+    released_ids.Add(point.point().id());
+    for (const State::Image& image : point.images()) {
+      const std::string name = catalog_.find_by_id(image.id())->name();
+      if (!is_moving || !exports_.pin_snapshot(name)) retire_image(image, operations);
+    }
+  }
+  if (!is_strict) return operations;
+  // The oldest are kept, because during an interruption the replica has none of the later ones.
+  released_ids.Truncate(std::min(released_ids.size(), kMaxReleasedPointCount));
+  membership.set_generation(get_generation(state));
+  set_membership(state.volume_names(), membership);
   return operations;
 }
 
@@ -276,8 +332,9 @@ Status ReplicationTable::demote_volumes(const State& state, const Command::Demot
   return {};
 }
 
-ReplicationTable::Operations ReplicationTable::become_replica(
-    const State& state, const Command::BecomeReplica& command) {
+ReplicationTable::Operations ReplicationTable::become_replica(const State& state,
+                                                              const Command::BecomeReplica& command,
+                                                              bool is_strict) {
   Membership membership = state.membership();
   const proto::RecoveryPoint& final_point = get_newest_point(state);
   const State::Point* base = find_point(state, command.base_point_id());
@@ -289,8 +346,7 @@ ReplicationTable::Operations ReplicationTable::become_replica(
   if (command.has_diverged_bytes()) {
     record_probe("replication.diverged");
     proto::Command::SnapshotSet snapshots;
-    snapshots.set_name(fmt::format("{}-diverged-{:08x}", membership.name(),
-                                   static_cast<uint32_t>(final_point.id())));
+    snapshots.set_name(make_diverged_snapshot_name(final_point));
     *snapshots.mutable_volume_names() = state.volume_names();
     snapshots.set_unix_time(final_point.unix_milliseconds() / std::milli::den);
     Operations creation = catalog_.create_snapshot(snapshots);
@@ -300,7 +356,19 @@ ReplicationTable::Operations ReplicationTable::become_replica(
     membership.set_diverged_bytes(command.diverged_bytes());
   }
   membership.set_role(Membership::REPLICA);
-  membership.set_generation(std::max(get_generation(state), command.remote_generation()));
+  // A site that undoes its promotion follows a lower generation.
+  membership.set_generation(is_strict
+                                ? command.remote_generation()
+                                : std::max(get_generation(state), command.remote_generation()));
+  membership.clear_released_point_ids();
+  if (command.lacks_common_point()) {
+    membership.set_start_unix_milliseconds(catalog_.get_pool_time().unix_milliseconds());
+    update_point(*base, [&command](proto::RecoveryPoint& point) {
+      point.clear_unix_milliseconds();
+      point.clear_previous_unix_milliseconds();
+      point.set_generation(command.remote_generation());
+    });
+  }
   membership.clear_undoes_promotion();
   membership.clear_promoted_unix_milliseconds();
   set_membership(state.volume_names(), membership);
@@ -325,6 +393,15 @@ void ReplicationTable::set_membership(const Names& volume_names, const Membershi
                                [&membership](proto::VolumeProtection& protection) {
                                  *protection.mutable_replication() = membership;
                                });
+  }
+}
+
+void ReplicationTable::update_point(const State::Point& point,
+                                    const std::function<void(proto::RecoveryPoint&)>& update) {
+  for (const State::Image& image : point.images()) {
+    catalog_.update_protection(image.id(), [&update](proto::VolumeProtection& protection) {
+      update(*protection.mutable_recovery_point());
+    });
   }
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "pool/protection/volume_sets.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
@@ -12,7 +13,17 @@ void sort_images(proto::ReplicationState::Point& point) {
                     [](const auto& image) -> const std::string& { return image.volume().name(); });
 }
 
-void add_points(const VolumeCatalog& catalog, const AccessControl& access,
+bool is_image_retained(const AccessControl& access, const Volume& snapshot, bool is_strict) {
+  // The mapping of a token's host outlasts its attachment.
+  const auto is_retaining = [is_strict](const proto::VolumeAccess::Mapping& mapping) {
+    return !is_strict || !mapping.host_name().starts_with(kTokenHostPrefix);
+  };
+  return snapshot.protection().has_lock_end() ||
+         std::ranges::any_of(access.describe_volume(snapshot.id()).mappings(), is_retaining) ||
+         !access.check_detached(snapshot.name());
+}
+
+void add_points(const VolumeCatalog& catalog, const AccessControl& access, bool is_strict,
                 proto::ReplicationState& state) {
   std::map<std::pair<uint64_t, uint64_t>, proto::ReplicationState::Point> points;
   for (const VolumeId snapshot_id :
@@ -25,9 +36,7 @@ void add_points(const VolumeCatalog& catalog, const AccessControl& access,
     *point.mutable_point() = attributes;
     proto::ReplicationState::Image& image = *point.add_images();
     image.set_id(snapshot_id);
-    image.set_is_retained(snapshot.protection().has_lock_end() ||
-                          !access.describe_volume(snapshot_id).mappings().empty() ||
-                          !access.check_detached(snapshot.name()));
+    image.set_is_retained(is_image_retained(access, snapshot, is_strict));
     image.mutable_volume()->set_name(volume.name());
     image.mutable_volume()->set_uuid(volume.uuid());
     image.mutable_volume()->set_size_bytes(snapshot.size_bytes());
@@ -76,7 +85,8 @@ const proto::ReplicationMembership* find_membership_of_point(const VolumeCatalog
 
 std::optional<proto::ReplicationState> describe_replication(const VolumeCatalog& catalog,
                                                             const AccessControl& access,
-                                                            const std::string& name) {
+                                                            const std::string& name,
+                                                            bool is_strict) {
   proto::ReplicationState state;
   for (const VolumeId volume_id :
        get_members(catalog.get_protection_index().get_replications(), name)) {
@@ -86,9 +96,12 @@ std::optional<proto::ReplicationState> describe_replication(const VolumeCatalog&
     state.add_volume_names(volume.name());
   }
   std::ranges::sort(*state.mutable_volume_names());
+  for (const std::string& volume_name : state.volume_names()) {
+    state.add_volume_uuids(catalog.find_by_name(volume_name)->uuid());
+  }
   add_update(catalog, name, state);
   if (!state.has_membership()) return std::nullopt;
-  add_points(catalog, access, state);
+  add_points(catalog, access, is_strict, state);
   return state;
 }
 
@@ -107,14 +120,22 @@ bool is_volume_moving(const ExportTable& exports, const std::string& volume_name
   });
 }
 
-bool can_release_points(const proto::ReplicationState& state, const ExportTable& exports) {
-  const auto has_unretained_image = [](const proto::ReplicationState::Point& point) {
-    return !std::ranges::all_of(point.images(), &proto::ReplicationState::Image::is_retained);
-  };
-  return state.membership().role() == proto::ReplicationMembership::SOURCE &&
-         std::ranges::any_of(state.points(), has_unretained_image) &&
-         std::ranges::none_of(state.volume_names(),
-                              std::bind_front(is_volume_moving, std::cref(exports)));
+std::vector<const proto::ReplicationState::Point*> list_releasable_points(
+    const proto::ReplicationState& state, const ExportTable& exports, bool is_strict) {
+  const bool is_moving = std::ranges::any_of(state.volume_names(),
+                                             std::bind_front(is_volume_moving, std::cref(exports)));
+  std::vector<const proto::ReplicationState::Point*> points;
+  if (state.membership().role() != proto::ReplicationMembership::SOURCE ||
+      (is_moving && !is_strict)) {
+    return points;
+  }
+  for (const proto::ReplicationState::Point& point : state.points()) {
+    const auto retained_count =
+        std::ranges::count_if(point.images(), &proto::ReplicationState::Image::is_retained);
+    // The move may have copied a retained image, which would arrive as a point without the others.
+    if (retained_count < (is_moving ? 1 : point.images_size())) points.push_back(&point);
+  }
+  return points;
 }
 
 }  // namespace pairstore

@@ -13,16 +13,19 @@ const proto::ReplicationMembership* find_membership(const Volume* volume);
 const proto::ReplicationMembership* find_membership_of_point(const VolumeCatalog& catalog,
                                                              const Volume* snapshot);
 
-// Returns nullopt if the pool lacks the replication, or withholds its volumes for a move.
+// Returns nullopt if the pool lacks the replication, or withholds its volumes for a move. is_strict
+// is ReplicationCommand.has_strict_rules, without which a token's mapping retains an image.
 std::optional<proto::ReplicationState> describe_replication(const VolumeCatalog& catalog,
                                                             const AccessControl& access,
-                                                            const std::string& name);
+                                                            const std::string& name,
+                                                            bool is_strict = true);
 // Includes the replicas whose first update is unfinished.
 std::vector<std::string> list_replication_names(const VolumeCatalog& catalog);
 
 // True if a move that has not ended names the volume.
 bool is_volume_moving(const ExportTable& exports, const std::string& volume_name);
-// True if release_points would succeed, and delete a snapshot.
-bool can_release_points(const proto::ReplicationState& state, const ExportTable& exports);
+// Returns the elements of state.points() of which release_points would delete a snapshot.
+std::vector<const proto::ReplicationState::Point*> list_releasable_points(
+    const proto::ReplicationState& state, const ExportTable& exports, bool is_strict);
 
 }  // namespace pairstore

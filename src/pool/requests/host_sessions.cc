@@ -126,8 +126,10 @@ Status HostSessions::evict_session_if_full(CredentialId credential_id) {
   const AccessControl& access = state_.get_access();
   const size_t mapping_count =
       access.count_host_mappings(std::string(access.get_host_name(credential_id)));
-  if (is_administrator || sessions_.list_sessions(credential_id).size() <
-                              get_host_connection_limit(settings.connections, mapping_count)) {
+  const proto::HostRecord* host = access.get_hosts().find_by_credential(credential_id);
+  if (is_administrator ||
+      sessions_.list_sessions(credential_id).size() <
+          get_host_connection_limit(settings.connections, host, mapping_count)) {
     if (sessions_.get_session_count() < settings.session.max_count) return {};
     if (const auto client_id = find_fenced_stock_session(sessions_)) {
       expire_session(*client_id);

@@ -59,7 +59,8 @@ ReadPath::ReadPath(Dependencies dependencies)
       cipher_(dependencies.key),
       replies_(dependencies.replies),
       space_(dependencies.space),
-      replication_(dependencies.replication) {
+      replication_(dependencies.replication),
+      exports_(dependencies.exports) {
   StoreReaders* readers = store_.find_readers();
   if (readers == nullptr) return;
   distributor_.emplace(ReadDistributor::Dependencies{
@@ -201,7 +202,11 @@ Result<const Volume*> ReadPath::check_read(const RequestContext& context) const 
   if (!status) return forward_error(status);
   auto volume =
       state_.get_catalog().check_read_range(request.volume_id, request.offset, request.length);
-  if (volume) status = state_.get_replications().check_readable(**volume);
+  if (volume && (*volume)->protection().has_replication()) {
+    const bool is_from_mover = request.client_id != 0 && exports_.is_from_mover(request);
+    status =
+        state_.get_replications().check_readable(**volume, context.credential_id, is_from_mover);
+  }
   return status ? volume : forward_error(status);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
+#include "pool/moves/export_tracker.h"
 #include "pool/replication.h"
 #include "pool/requests/admission_result.h"
 #include "pool/requests/read_distributor.h"
@@ -23,6 +24,7 @@ class ReadPath {
     ReplyQueue& replies;
     const SpaceReporter& space;
     const Replication& replication;
+    const ExportTracker& exports;
     Callback<> on_journal_space;  // See ReadDistributor::Dependencies.
   };
 
@@ -71,6 +73,7 @@ class ReadPath {
   ReplyQueue& replies_;
   const SpaceReporter& space_;
   const Replication& replication_;
+  const ExportTracker& exports_;
   std::optional<ReadDistributor> distributor_;  // If the store has readers.
   TaskSet map_tasks_;
 };

@@ -4,6 +4,7 @@
 #include "base/streaming_copy.h"
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
+#include "pool/replicas/replica_placement.h"
 #include "pool/requests/mapping_limit.h"
 #include "pool/state/discardable_luns.h"
 #include "protocol/frame.h"
@@ -259,6 +260,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   if (status) status = check_feature_level(*host_command);
   if (status) status = exports_.check_command(*host_command);
   if (status) status = protection_.check_command(*host_command);
+  if (status) status = check_replica_admission(state_, pool_, context.credential_id, *host_command);
   if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
   if (status && !writer_.has_generation_for(*host_command)) {
     record_probe("command.waits_for_generation");

@@ -531,8 +531,10 @@ bool SpaceAccount::release_retained_data() {
   }
   if (purge_deleted_volumes(/*missing_bytes=*/1, purger_.count_purgeable_bytes())) return true;
   for (const auto& [name, snapshot_ids] : index.get_points()) {
-    const auto replication = describe_replication(catalog, state_.get_access(), name);
-    if (replication && can_release_points(*replication, state_.get_exports())) {
+    const bool is_strict = writer_.has_feature(Feature::kStrictReplication);
+    const auto replication = describe_replication(catalog, state_.get_access(), name, is_strict);
+    if (replication &&
+        !list_releasable_points(*replication, state_.get_exports(), is_strict).empty()) {
       return append_replication_release(name);
     }
   }
