@@ -85,9 +85,12 @@ class FrameSocket:
             if frame_type == expected_type:
                 return body
 
-    def authenticate(self, secret: bytes, service: int, node_name: str, pool_name: str) -> None:
-        hello = struct.pack("<IBxH32x", 1, service, len(node_name))
-        hello += (node_name + pool_name).encode()
+    def authenticate(self, secret: bytes, service: int, node_name: str, pool_name: str,
+                     host_name: str = "", credential_id: int = 0) -> None:
+        hello = struct.pack("<IBBH32x", 1, service, len(host_name), len(node_name))
+        if host_name:
+            hello += struct.pack("<Q", credential_id)
+        hello += (host_name + node_name + pool_name).encode()
         self.send_bytes(encode_frame(HELLO_FRAME, hello))
         transcript = hello + self.receive_frame(CHALLENGE_FRAME)
         message = b"pairstore handshake" + struct.pack("<I", CLIENT_PROOF_FRAME) + transcript
