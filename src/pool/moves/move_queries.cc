@@ -1,5 +1,7 @@
 #include "pool/moves/move_queries.h"
 
+#include <absl/algorithm/container.h>
+
 #include "pool/replicas/replica_placement.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
@@ -15,14 +17,18 @@ constexpr size_t kMaxImagesPerPage = 400;
 // A page ends once it has this size, so that it fits in a frame.
 constexpr size_t kImagePageSize = kMaxFrameBodySize / 4;
 
-// Requires a snapshot, which no record changes after the one that creates it.
+// Replication and moves write a snapshot after the record that creates it.
 bool is_checkpointed(const PoolState& state, VolumeId snapshot_id) {
-  // A replica's point was written as a staging volume. The commit then copied it to its volume.
-  const Volume* snapshot = state.get_catalog().find_by_id(snapshot_id);
-  const bool is_point = snapshot != nullptr && snapshot->protection().has_recovery_point();
   return std::ranges::all_of(state.get_generations(), [&](const JournalGeneration& generation) {
-    return is_point ? !generation.index.has_operation_on_volume(snapshot_id)
-                    : generation.index.get_source_volume(snapshot_id) == snapshot_id;
+    return generation.index.get_source_volume(snapshot_id) == snapshot_id &&
+           !generation.index.has_data_of_volume(snapshot_id);
+  });
+}
+
+bool is_snapshot_incoming(const PoolState& state, const std::string& snapshot_name) {
+  const std::string volume_name = split_snapshot_name(snapshot_name).first;
+  return std::ranges::any_of(state.get_imports().get_imports(), [&](const auto& entry) {
+    return absl::c_linear_search(entry.second.volume_names(), volume_name);
   });
 }
 
@@ -35,11 +41,13 @@ void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
   }
 }
 
-// A move withholds a snapshot's name, but the pool serves it until the move ends.
+// A move withholds a snapshot's name, but its source serves it until the move ends.
 Result<const Volume*> find_snapshot(const PoolState& state, CredentialId credential_id,
                                     const std::string& name, const std::string& uuid) {
   const Volume* snapshot = state.get_catalog().find_by_name(name);
-  if (snapshot == nullptr) snapshot = state.get_catalog().find_withheld_snapshot(name);
+  if (snapshot == nullptr && !is_snapshot_incoming(state, name)) {
+    snapshot = state.get_catalog().find_withheld_snapshot(name);
+  }
   if (snapshot != nullptr && is_snapshot_name(name) && snapshot->uuid() == uuid &&
       state.get_access().check_mapping(credential_id, snapshot->id(), /*is_write=*/false)) {
     return snapshot;

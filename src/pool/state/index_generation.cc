@@ -48,6 +48,7 @@ void IndexGeneration::add_sectors(VolumeId volume_id, uint64_t first_sector, uin
                                   SectorRef first_ref) {
   const SectorRef stride = first_ref == kZeroSector ? 0 : kSectorRefStride;
   const uint64_t end_sector = first_sector + sector_count;
+  written_volume_ids_.insert(volume_id);
   SectorRef ref = first_ref;
   for (uint64_t sector = first_sector; sector < end_sector;) {
     const uint64_t block = sector / kSectorsPerBlock;
@@ -62,6 +63,7 @@ void IndexGeneration::add_sectors(VolumeId volume_id, uint64_t first_sector, uin
 void IndexGeneration::add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count) {
   const uint64_t end_sector = first_sector + sector_count;
   has_zeroes_ = true;
+  written_volume_ids_.insert(volume_id);
   const uint64_t aligned_begin = align_up(first_sector, kSectorsPerBlock);
   const uint64_t aligned_end = align_down(end_sector, kSectorsPerBlock);
   if (aligned_begin >= aligned_end) {

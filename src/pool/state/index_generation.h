@@ -47,6 +47,10 @@ class IndexGeneration {
   void add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count);
 
   [[nodiscard]] bool has_data() const { return !blocks_.empty() || !zeroed_ranges_.empty(); }
+  // True if the generation writes or zeroes part of the volume.
+  [[nodiscard]] bool has_data_of_volume(VolumeId volume_id) const {
+    return written_volume_ids_.contains(volume_id);
+  }
   [[nodiscard]] const std::vector<VolumeOperation>& get_volume_operations() const {
     return volume_operations_;
   }
@@ -89,6 +93,7 @@ class IndexGeneration {
   std::vector<VolumeOperation> volume_operations_;
   bool has_zeroes_ = false;
   absl::flat_hash_set<VolumeId> operand_ids_;
+  absl::flat_hash_set<VolumeId> written_volume_ids_;
   absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
   absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
   // The keys of blocks_ as bits, of which no mask is 0, for the volumes in ordered_volume_ids_. A

@@ -164,6 +164,30 @@ INSTANTIATE_TEST_SUITE_P(Jobs, SnapshotJobTest,
 
 class SnapshotMoveTest : public testing::Test, public SnapshotMove {};
 
+TEST_F(SnapshotMoveTest, DestinationComparesSnapshotsOnlyAfterTheActivation) {
+  create_snapshot("sunday");
+  write_range({volume_id_, 0, kSectorCount}, ++last_value_);
+  create_snapshot("monday");
+  proto::MoveQuery query;
+  proto::SnapshotComparison& comparison = *query.mutable_compare_snapshots();
+  comparison.set_name("data@monday");
+  comparison.set_uuid(list_volumes(kSmallPairIndex, "data@monday").volumes(0).identity().uuid());
+  comparison.set_base_name("data@sunday");
+  comparison.set_base_uuid(
+      list_volumes(kSmallPairIndex, "data@sunday").volumes(0).identity().uuid());
+  start_move(/*max_bytes_per_second=*/256 * kKiB);
+  run_until_probe("move.image_created", 3);  // The images of both snapshots are complete.
+  const auto early_result = world.run_task(pairs[0].administrator->query_move(query));
+  ASSERT_FALSE(early_result);
+  EXPECT_EQ(early_result.error().code, ErrorCode::kNotFound);
+
+  finish_and_check_move();
+  const auto result = world.run_task(pairs[0].administrator->query_move(query));
+  ASSERT_TRUE(result);
+  EXPECT_THAT(result->changes(0).written_ranges(),
+              testing::ElementsAre(0, kSectorCount * kSectorSize));
+}
+
 TEST_F(SnapshotMoveTest, CutoverRetainsOnlyTheVolumeOfManySnapshots) {
   constexpr uint64_t kSnapshotCount = 3100;
   constexpr uint64_t kSnapshotsPerChange = 100;
