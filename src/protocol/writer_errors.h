@@ -16,6 +16,13 @@ inline std::unexpected<Error> make_rival_error(std::string_view volume_name,
                     volume_name, describe_writer_kind(holder));
 }
 
+inline std::unexpected<Error> make_shared_claim_error(std::string_view volume_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume '{}' is shared, so it has no single writer to fence; use 'pairstore "
+                    "volume unmap' to stop a host",
+                    volume_name);
+}
+
 // host_name is kAdministratorHostName for a gateway that states the option itself.
 inline std::unexpected<Error> make_shared_gateway_error(std::string_view volume_name,
                                                         std::string_view host_name) {

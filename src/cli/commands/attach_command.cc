@@ -36,13 +36,30 @@ Status load_socket_record(const std::string& socket_path, ClaimRequest& request)
   return {};
 }
 
-Status attach_to_socket(ClaimRequest request, const AttachArguments& arguments) {
-  const std::string& socket_path = arguments.socket_path;
+// The locks of a gateway's socket path.
+struct PathLocks {
+  FileDescriptor start_lock;  // Until the gateway listens.
+  FileDescriptor announcement;
+};
+
+// Must precede the claims, which can fence a writer, or raise the claim generation under the
+// path's gateway.
+Result<PathLocks> lock_socket_path(const std::string& socket_path, ClaimRequest& request,
+                                   const AttachArguments& arguments) {
   auto start_lock = lock_gateway_start(request.gateway);
   if (!start_lock) return forward_error(start_lock);
-  // The claims can fence a writer, or raise the claim generation under this socket's gateway.
-  if (Status status = check_socket_path(socket_path); !status) return status;
-  const FileDescriptor announcement = announce_gateway(request.gateway);
+  if (Status status = check_socket_path(socket_path); !status) return forward_error(status);
+  request.has_live_predecessor = is_gateway_announced(request.gateway);
+  std::span<const std::string> written_names = arguments.volume_names;
+  // A device stays writable, and keeps its cache, even if this gateway is read-only.
+  if (arguments.is_read_only && arguments.device_path.empty()) written_names = {};
+  return PathLocks{std::move(*start_lock), announce_gateway(request.gateway, written_names)};
+}
+
+Status attach_to_socket(ClaimRequest request, const AttachArguments& arguments) {
+  const std::string& socket_path = arguments.socket_path;
+  auto locks = lock_socket_path(socket_path, request, arguments);
+  if (!locks) return forward_error(locks);
   const std::set names(arguments.volume_names.begin(), arguments.volume_names.end());
   ClaimResult claim;
   if (!arguments.is_reset) claim.status = load_socket_record(socket_path, request);
@@ -63,7 +80,7 @@ Status attach_to_socket(ClaimRequest request, const AttachArguments& arguments) 
   if (claim.status) {
     claim.status = run_socket_gateway(
         claim.volumes, {socket_path, arguments.metrics_address, request.earlier_record},
-        [&] { *start_lock = FileDescriptor(); });
+        [&] { locks->start_lock = FileDescriptor(); });
   }
   if (!claim.status && !claim.volumes.empty()) release_volumes(request, claim.volumes);
   return claim.status;
@@ -91,7 +108,8 @@ ClaimResult claim_device_volume(ClaimRequest& request, const std::string& name,
 Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
                         DeviceAttachment& attachment) {
   if (Status status = attachment.check_availability(); !status) return status;
-  const FileDescriptor announcement = announce_gateway(request.gateway);
+  auto locks = lock_socket_path(attachment.get_socket_path(), request, arguments);
+  if (!locks) return forward_error(locks);
   const std::string& name = arguments.volume_names.front();
   request.resumed_identity = attachment.read_attached_identity();
   ClaimResult claim = claim_device_volume(request, name, attachment);
@@ -108,8 +126,8 @@ Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
   if (!claim.status) return claim.status;
   Status status = run_device_gateway(
       claim.volumes.front(),
-      {attachment.get_socket_path(), arguments.metrics_address, request.earlier_record},
-      attachment);
+      {attachment.get_socket_path(), arguments.metrics_address, request.earlier_record}, attachment,
+      [&] { locks->start_lock = FileDescriptor(); });
   if (!status && !attachment.read_attached_identity()) release_volumes(request, claim.volumes);
   return status;
 }

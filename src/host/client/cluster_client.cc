@@ -148,25 +148,21 @@ Task<Result<VolumeDescription>> ClusterClient::find_mapped_volume(std::string na
 Task<Result<VolumeDescription>> ClusterClient::claim_volume(
     VolumeDescription volume, AttachMode mode, proto::AccessCommand::AttachVolume conditions) {
   if (mode == AttachMode::kReadOnly) volume.is_read_only = true;
+  Status status = co_await renew_volume_client(volume);
+  if (!status) co_return forward_error(status);
   if (volume.is_read_only && mode != AttachMode::kForced) co_return volume;
   conditions.set_volume_id(volume.id);
   conditions.set_is_forced(mode == AttachMode::kForced);
   proto::Command command;
   *command.mutable_access()->mutable_attach_volume() = conditions;
   const TimePoint start_time = runtime_.get_time();
-  const std::string& uuid = volume.identity.uuid();
-  MoveFollowingClient* const earlier_client =
-      writer_clients_.contains(uuid) ? writer_clients_[uuid] : nullptr;
-  Status status =
-      co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
-  // The earlier client keeps failing. Its replacement starts in the volume's present pool, which
-  // does not know the processes that earlier pools have fenced.
-  if (earlier_client != nullptr && !status && status.error().code == ErrorCode::kDataLoss) {
-    status = co_await earlier_client->check_move_fences(options_.control_timeout);
+  PoolClient& client = get_volume_client(volume);
+  status = co_await client.execute_timed_command(command, options_.control_timeout);
+  // The pool's client may only now have noticed a loss.
+  if (!status && status.error().code == ErrorCode::kDataLoss &&
+      client.get_statistics().has_failed) {
+    status = co_await renew_volume_client(volume);
     if (!status) co_return forward_error(status);
-    // A concurrent call may have replaced it already.
-    std::erase_if(writer_clients_,
-                  [&](const auto& entry) { return entry.second == earlier_client; });
     status =
         co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
   }
@@ -180,22 +176,60 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
   co_return volume;
 }
 
-PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
-  // A writer that starts in a move's destination would escape the fences of the source.
+ClusterClient::VolumeKey ClusterClient::make_volume_key(const VolumeDescription& volume) {
+  return {volume.pool.get_pool().name, volume.id, volume.identity.uuid(),
+          volume.identity.content_id()};
+}
+
+Task<Status> ClusterClient::renew_volume_client(VolumeDescription volume) {
+  const VolumeAddress address{volume.pool.get_pool().name, volume.id};
   const std::string& uuid = volume.identity.uuid();
   const bool is_tracked_writer = !volume.is_read_only && !uuid.empty();
-  if (is_tracked_writer && writer_clients_.contains(uuid)) return *writer_clients_[uuid];
-  auto& client =
-      volume_clients_[{volume.pool.get_pool().name, volume.id, uuid, volume.identity.content_id()}];
-  if (!client)
-    client = create_volume_client(runtime_, pools_, volume.pool, volume.id,
-                                  {volume.name, volume.identity});
-  if (is_tracked_writer) writer_clients_[uuid] = client.get();
+  std::vector<MoveFollowingClient*> earlier_clients;
+  if (is_tracked_writer) earlier_clients = writer_clients_[uuid];
+  std::set<MoveFollowingClient*> replaced_clients;
+  // A writer that starts in a move's destination would escape the fences of the source.
+  for (MoveFollowingClient* earlier : earlier_clients) {
+    const Result<bool> is_other_volume =
+        co_await earlier->check_move_fences(address, options_.control_timeout);
+    if (!is_other_volume) co_return forward_error(is_other_volume);
+    if (!*is_other_volume) replaced_clients.insert(earlier);
+  }
+  const VolumeKey key = make_volume_key(volume);
+  if (volume_clients_.contains(key) && !volume_clients_[key]->can_reach(address)) {
+    volume_clients_.erase(key);
+  }
+  get_volume_client(volume);
+  if (!is_tracked_writer) co_return Status();
+  replaced_clients.insert(volume_clients_[key]);
+  std::erase_if(writer_clients_[uuid],
+                [&](MoveFollowingClient* client) { return replaced_clients.contains(client); });
+  writer_clients_[uuid].push_back(volume_clients_[key]);
+  co_return Status();
+}
+
+PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
+  MoveFollowingClient*& client = volume_clients_[make_volume_key(volume)];
+  if (client == nullptr) {
+    owned_clients_.push_back(
+        create_volume_client(runtime_, pools_, volume.pool, volume.id,
+                             {volume.name, volume.identity, volume.move_history}));
+    client = owned_clients_.back().get();
+  }
   return *client;
 }
 
 Task<Status> ClusterClient::close_sessions(Duration timeout) {
-  return pools_->close_sessions(timeout);
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  // A request may have to follow a move into any pool, so no session closes before it has ended.
+  std::vector<Task<>> drains;
+  drains.reserve(owned_clients_.size());
+  for (const auto& client : owned_clients_) drains.push_back(client->drain_requests(timeout));
+  for (const Task<>& drain : drains) co_await drain;
+  // A pool that does not answer must leave time to release the claims in the others.
+  const auto closure =
+      pools_->close_sessions(std::max(deadline - runtime_.get_time(), timeout / 8));
+  co_return co_await closure;
 }
 
 Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLocator> pools,

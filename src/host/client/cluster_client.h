@@ -27,6 +27,8 @@ struct VolumeDescription {
   bool has_single_writers = false;
   // Set by the caller, for a snapshot whose export also describes its changes.
   std::optional<proto::SnapshotComparison> comparison;
+  // Set by the caller, if other threads have clients of the volume.
+  std::shared_ptr<MoveHistory> move_history;
 };
 
 using VolumeLocator = Task<Result<PoolLocator>> (*)(Clock&, const ClusterConfig&, std::string);
@@ -63,10 +65,17 @@ class ClusterClient {
   PoolClient& get_pool_client(const PoolLocator& pool) { return pools_->get_client(pool); }
   // Returns a client for one volume, which follows its moves and shares the pools' sessions.
   PoolClient& get_volume_client(const VolumeDescription& volume);
-  // Calls PoolClient::close_session() on every client that get_pool_client() has returned.
+  // Waits up to timeout for the requests of the volume clients, and then calls
+  // PoolClient::close_session() on the client of every pool.
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
  private:
+  // The pool name, volume ID, UUID and content ID with which a client was created.
+  using VolumeKey = std::tuple<std::string, VolumeId, std::string, uint64_t>;
+
+  static VolumeKey make_volume_key(const VolumeDescription& volume);
+  // Makes get_volume_client() return a client that reaches the volume where it has been found.
+  Task<Status> renew_volume_client(VolumeDescription volume);
   Task<Result<VolumeDescription>> search_cluster(std::string name);
   Task<Result<VolumeDescription>> search_pools(std::vector<PoolLocator> pools, std::string name);
 
@@ -79,12 +88,12 @@ class ClusterClient {
   std::set<std::string> silent_pool_names_;
   std::shared_ptr<PoolClientSet> pools_ =
       std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
-  // By the pool name, volume ID, UUID and content ID with which each was created.
-  std::map<std::tuple<std::string, VolumeId, std::string, uint64_t>,
-           std::unique_ptr<MoveFollowingClient>>
-      volume_clients_;
-  // By UUID, the client of each volume that was opened for writing.
-  std::map<std::string, MoveFollowingClient*> writer_clients_;
+  std::map<VolumeKey, MoveFollowingClient*> volume_clients_;
+  // Includes the replaced ones, which their volumes' earlier handles still use.
+  std::vector<std::unique_ptr<MoveFollowingClient>> owned_clients_;
+  // By UUID, the latest client of each volume that was opened for writing. Two volumes can have
+  // one UUID, as a promoted replica and a later replica of its source do.
+  std::map<std::string, std::vector<MoveFollowingClient*>> writer_clients_;
 };
 
 }  // namespace pairstore

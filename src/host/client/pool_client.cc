@@ -57,11 +57,19 @@ class SessionClient final : public PoolClient {
 
   void write_for_requester(RequesterId requester_id, VolumeId volume_id, uint64_t offset,
                            uint64_t length, ByteSpan data, Callback<Status> on_complete) override {
+    write_until(TimePoint::max(), requester_id, volume_id, offset, length, data,
+                std::move(on_complete));
+  }
+
+  void write_until(TimePoint deadline, RequesterId requester_id, VolumeId volume_id,
+                   uint64_t offset, uint64_t length, ByteSpan data,
+                   Callback<Status> on_complete) override {
     submit_block_operation({.opcode = data.empty() ? HostOpcode::kZero : HostOpcode::kWrite,
                             .volume_id = volume_id,
                             .offset = offset,
                             .length = length,
                             .payload = data,
+                            .deadline = deadline,
                             .requester_id = requester_id,
                             .on_complete = std::move(on_complete)});
   }

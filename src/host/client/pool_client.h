@@ -92,6 +92,12 @@ class PoolClient {
       write(volume_id, offset, data, std::move(on_complete));
     }
   }
+  // write_for_requester() for a part of a larger write, whose request_timeout ends at deadline.
+  virtual void write_until(TimePoint /*deadline*/, RequesterId requester_id, VolumeId volume_id,
+                           uint64_t offset, uint64_t length, ByteSpan data,
+                           Callback<Status> on_complete) {
+    write_for_requester(requester_id, volume_id, offset, length, data, std::move(on_complete));
+  }
   // Like cancel_requests(), for the writes and zeroes of requester_ids.
   virtual void cancel_writes(const RequesterIdSet& /*requester_ids*/) {}
   // on_resumption runs when the writes of this client continue after a suspension, an expiry or a

@@ -16,6 +16,9 @@ class PoolClientSet {
   [[nodiscard]] bool has_client(const PoolLocator& pool) const {
     return clients_.contains(pool.get_pool().name);
   }
+  [[nodiscard]] std::optional<Duration> get_request_timeout() const {
+    return options_.request_timeout;
+  }
   PoolClient& get_client(const PoolLocator& pool) { return get_client(pool, options_); }
   // Returns the present client of a pool that this set has used. If the pool has been replaced, a
   // namesake there is newer than this process, and fences it.

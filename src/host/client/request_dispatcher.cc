@@ -65,10 +65,13 @@ void RequestDispatcher::submit_operation(Operation operation, std::optional<Dura
   if (timeout || request_timeout_) {
     last_timeout_ =
         std::min(timeout.value_or(Duration::max()), request_timeout_.value_or(Duration::max()));
-    operation.deadline = clock_.get_time() + last_timeout_;
-    if (timeout) {
+    const bool has_earlier_deadline = timeout || operation.deadline != TimePoint::max();
+    operation.deadline = std::min(operation.deadline, clock_.get_time() + last_timeout_);
+    if (has_earlier_deadline && operation.deadline < next_expiry_time_) {
+      next_expiry_time_ = clock_.get_time() + kDeadlineGranularity;
       deadline_timer_->start(kDeadlineGranularity);  // It then finds the earliest deadline.
     } else if (!deadline_timer_->is_pending()) {
+      next_expiry_time_ = operation.deadline;
       deadline_timer_->start(last_timeout_);
     }
   }
@@ -345,8 +348,9 @@ void RequestDispatcher::expire_operations() {
   const bool has_abandoned_write =
       window_.abandon_operations(now, make_timeout_error(last_timeout_));
   if (has_abandoned_write && group_) submit_barrier();
-  if (const TimePoint deadline = window_.find_earliest_deadline(); deadline != TimePoint::max()) {
-    deadline_timer_->start(std::max(deadline - now, kDeadlineGranularity));
+  next_expiry_time_ = window_.find_earliest_deadline();
+  if (next_expiry_time_ != TimePoint::max()) {
+    deadline_timer_->start(std::max(next_expiry_time_ - now, kDeadlineGranularity));
   }
   send_new_requests();
   run_completions();

@@ -35,7 +35,8 @@ class RequestDispatcher {
   void inherit_credential(const RequestDispatcher& predecessor) {
     session_credential_id_ = predecessor.session_credential_id_;
   }
-  // The operation fails after the shorter of timeout and PoolClientOptions::request_timeout.
+  // The operation fails after the shorter of timeout and PoolClientOptions::request_timeout. With
+  // either, an earlier Operation::deadline applies too.
   void submit_operation(Operation operation, std::optional<Duration> timeout = std::nullopt);
   void submit_without_timeout(Operation operation);
   // Calls on_complete with error from the event loop.
@@ -111,6 +112,7 @@ class RequestDispatcher {
   uint64_t ready_sequence_number_ = 0;
   uint64_t resend_count_ = 0;
   TimePoint owner_change_time_;
+  TimePoint next_expiry_time_ = TimePoint::max();  // For which deadline_timer_ runs.
   InactivityTimer stall_detector_;
   std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.
   Condition idle_condition_;

@@ -22,8 +22,9 @@ class VolumeClient final : public MoveFollowingClient {
         original_id_(volume_id),
         expected_(std::move(expected)),
         location_{&client, volume_id},
-        recent_addresses_{{pool_name, volume_id}},
+        addresses_{{pool_name, volume_id}},
         refusal_condition_(clock),
+        idle_condition_(clock),
         tracking_task_(track_location()) {}
 
   void read(VolumeId /*volume_id*/, uint64_t offset, MutableByteSpan destination,
@@ -89,7 +90,11 @@ class VolumeClient final : public MoveFollowingClient {
                     }
                   });
     };
-    location_.client->map_allocation(location_.volume_id, offset, length, std::move(on_reply));
+    if (has_unfollowed_move()) {
+      on_reply(make_error(ErrorCode::kMoved, "another client has followed a move"));
+    } else {
+      location_.client->map_allocation(location_.volume_id, offset, length, std::move(on_reply));
+    }
   }
 
   Task<Result<proto::QueryResult>> execute_query(proto::Query query) override {
@@ -134,19 +139,41 @@ class VolumeClient final : public MoveFollowingClient {
   }
   Task<Status> close_session(Duration timeout) override { return pools_->close_sessions(timeout); }
 
-  Task<Status> check_move_fences(std::optional<Duration> timeout) override {
-    Status status = fence_status_;
-    if (!status) co_return status;
-    // If a pool has lost the volume, the source of its move has taken it back.
-    for (const Address& address : std::vector(recent_addresses_)) {
-      VolumeClient follower(clock_, pools_, pools_->renew_client(address.pool_name),
-                            address.pool_name, address.volume_id, /*expected=*/{});
-      const auto update = follower.await_update(follower.follow_all_moves(), timeout);
-      status = co_await update;
-      if (!follower.fence_status_) co_return follower.fence_status_;
-      if (status || status.error().code != ErrorCode::kNotFound) co_return status;
+  Task<Result<bool>> check_move_fences(VolumeAddress address,
+                                       std::optional<Duration> timeout) override {
+    if (!has_used(address) && fence_status_ && !get_statistics().has_failed) {
+      // Its requests must not stay in a source that the new client has left.
+      const auto update = await_update(follow_all_moves(), timeout);
+      const Status status = co_await update;
+      if (!status && status.error().is_retryable()) co_return forward_error(status);
     }
-    co_return Status();
+    if (!fence_status_) co_return forward_error(fence_status_);
+    if (has_used(address)) co_return false;
+    // If a pool has lost the volume, the source of its move has taken it back.
+    const std::vector addresses(
+        addresses_.rbegin(), addresses_.rbegin() + std::min<ptrdiff_t>(std::ssize(addresses_), 2));
+    for (const VolumeAddress& start : addresses) {
+      VolumeClient follower(clock_, pools_, pools_->renew_client(start.pool_name), start.pool_name,
+                            start.volume_id, /*expected=*/{});
+      const auto update = follower.await_update(follower.follow_all_moves(), timeout);
+      const Status status = co_await update;
+      if (!follower.fence_status_) co_return forward_error(follower.fence_status_);
+      if (status) co_return !follower.has_used(address);
+      if (status.error().code != ErrorCode::kNotFound) co_return forward_error(status);
+    }
+    co_return false;
+  }
+
+  [[nodiscard]] bool can_reach(const VolumeAddress& address) const override {
+    return addresses_.back() == address && !get_statistics().has_failed;
+  }
+
+  Task<> drain_requests(Duration timeout) override {
+    const auto wait = idle_condition_.wait_until([this] { return requests_.empty(); }, timeout);
+    co_await wait;
+    is_drained_ = true;
+    notify_location_waiters(make_closure_error());
+    refuse_fenced_requests();
   }
 
   [[nodiscard]] PoolClientStatistics get_statistics() const override {
@@ -161,12 +188,6 @@ class VolumeClient final : public MoveFollowingClient {
     bool operator==(const Location&) const = default;
   };
 
-  // Unlike a Location, it stays valid when the pool's client is replaced.
-  struct Address {
-    std::string pool_name;
-    VolumeId volume_id = 0;
-  };
-
   struct Request {
     Operation operation;
     Location location;  // Where it was last sent.
@@ -179,6 +200,30 @@ class VolumeClient final : public MoveFollowingClient {
     size_t unfinished_count = 0;
     Status status;
   };
+
+  static Status make_closure_error() {
+    return make_error(ErrorCode::kCancelled, "the client has been closed");
+  }
+
+  [[nodiscard]] Status make_reversion_error() const {
+    return make_error(ErrorCode::kDataLoss,
+                      "the move of volume '{}' has been reverted after a data loss in its "
+                      "destination; discard the cached data and attach it again",
+                      expected_.name);
+  }
+
+  [[nodiscard]] bool has_used(const VolumeAddress& address) const {
+    return absl::c_linear_search(addresses_, address);
+  }
+
+  // True if another client has left this one's pool, which must then answer no further request.
+  [[nodiscard]] bool has_unfollowed_move() const {
+    return expected_.move_history && expected_.move_history->get_move_count() >= addresses_.size();
+  }
+
+  void notify_location_waiters(const Status& status) {
+    for (Callback<Status>& on_located : std::exchange(location_waiters_, {})) on_located(status);
+  }
 
   void forward_resumptions(PoolClient& client) {
     if (absl::c_linear_search(forwarding_clients_, &client)) return;
@@ -196,6 +241,9 @@ class VolumeClient final : public MoveFollowingClient {
         !validate_volume_range(operation.offset, operation.length, kMaxVolumeSize)) {
       submit_operation(std::move(operation));
     } else {
+      if (const auto timeout = pools_->get_request_timeout()) {
+        operation.deadline = clock_.get_time() + *timeout;
+      }
       submit_parts(std::make_shared<SplitOperation>(std::move(operation)));
     }
   }
@@ -218,6 +266,7 @@ class VolumeClient final : public MoveFollowingClient {
                         .offset = remainder.offset,
                         .length = length,
                         .payload = remainder.payload.first(payload_size),
+                        .deadline = remainder.deadline,
                         .requester_id = remainder.requester_id,
                         .on_complete = on_part_complete});
       remainder.offset += length;
@@ -247,11 +296,16 @@ class VolumeClient final : public MoveFollowingClient {
     };
     const auto [client, volume_id] = request->location = location_;
     const Operation& operation = request->operation;
-    if (operation.opcode == HostOpcode::kRead) {
+    if (has_unfollowed_move()) {
+      on_reply(make_error(ErrorCode::kMoved, "another client has followed a move"));
+    } else if (operation.opcode == HostOpcode::kRead) {
       client->read(volume_id, operation.offset, operation.destination, on_reply);
     } else if (!fence_status_) {
       fenced_requests_.push_back(request);
       if (!fence_timer_->is_pending()) fence_timer_->start(kYieldDelay);
+    } else if (operation.deadline != TimePoint::max()) {
+      client->write_until(operation.deadline, operation.requester_id, volume_id, operation.offset,
+                          operation.length, operation.payload, on_reply);
     } else {
       client->write_for_requester(operation.requester_id, volume_id, operation.offset,
                                   operation.length, operation.payload, on_reply);
@@ -281,12 +335,13 @@ class VolumeClient final : public MoveFollowingClient {
     if (status && request->operation.opcode != HostOpcode::kRead) is_attached_ = true;
     unused_requests_.splice(unused_requests_.begin(), requests_, request);
     std::exchange(request->operation.on_complete, nullptr)(std::move(status));
+    if (requests_.empty()) idle_condition_.notify_all();
   }
 
   // Calls on_located once the volume's location has been checked after its last use.
   void follow_move(Location last_used, Callback<Status> on_located) {
-    if (last_used != location_) {
-      on_located({});
+    if (is_drained_ || last_used != location_) {
+      on_located(is_drained_ ? make_closure_error() : Status());
       return;
     }
     location_waiters_.push_back(std::move(on_located));
@@ -319,7 +374,7 @@ class VolumeClient final : public MoveFollowingClient {
     co_return make_error(ErrorCode::kTimeout,
                          "the volume may have moved, and pool {} or its next pool does not answer; "
                          "see 'pairstore status'",
-                         recent_addresses_.front().pool_name);
+                         addresses_.back().pool_name);
   }
 
   Task<> track_location() {
@@ -336,7 +391,7 @@ class VolumeClient final : public MoveFollowingClient {
       const Status status = co_await update_location();
       has_followed_move = location_ != previous_location;
       if (!status && status.error().code == ErrorCode::kNotFound) is_deleted = true;
-      for (Callback<Status>& on_located : std::exchange(location_waiters_, {})) on_located(status);
+      notify_location_waiters(status);
     }
   }
 
@@ -390,9 +445,10 @@ class VolumeClient final : public MoveFollowingClient {
   // With an error in fence_status, the client follows only to read.
   Task<Status> follow_redirect(Status fence_status) {
     const Location source = location_;
+    const bool has_left = has_unfollowed_move();
     const auto result = co_await locate_volume(source, /*is_read_only=*/!fence_status);
     if (!result) co_return forward_error(result);
-    if (!result->has_redirect()) co_return Status();
+    if (!result->has_redirect()) co_return has_left ? make_reversion_error() : Status();
     const Result<PoolClient*> client = co_await activate_destination(result->redirect());
     if (!client) co_return forward_error(client);
     if (location_ != source) co_return Status();
@@ -425,14 +481,17 @@ class VolumeClient final : public MoveFollowingClient {
       if (location_ != source) co_return Status();
       if (!joined) co_return joined;
     }
+    if (expected_.move_history &&
+        !expected_.move_history->record_move(addresses_.size() - 1, query.move_id())) {
+      co_return make_reversion_error();
+    }
     is_identity_checked_ = *identity;
     if (on_resumption_) {
       on_resumption_();
       forward_resumptions(*destination.client);
     }
     location_ = destination;
-    recent_addresses_ = {{result->redirect().destination().pool_name(), destination.volume_id},
-                         recent_addresses_.front()};
+    addresses_.push_back({result->redirect().destination().pool_name(), destination.volume_id});
     if (fence_status_) fence_status_ = std::move(fence_status);
     co_return Status();
   }
@@ -451,26 +510,42 @@ class VolumeClient final : public MoveFollowingClient {
 
   // The destination may have lost data, or have been replaced by a new pool, before this client had
   // a connection there. Returns false if there is nothing to compare.
-  Task<Result<bool>> check_identity(Location destination) const {
+  Task<Result<bool>> check_identity(Location destination) {
     if (expected_.name.empty()) co_return false;
-    proto::Query query;
-    query.set_volume_name(expected_.name);
-    const auto result = co_await query_location(destination, query);
-    if (!result) co_return forward_error(result);
-    if (result->volumes().empty() || result->volumes(0).id() != destination.volume_id) {
+    auto volume = co_await find_by_id(destination, expected_.name);
+    if (volume && !*volume) {
       const auto next = co_await locate_volume(destination, /*is_read_only=*/true);
       if (!next) co_return forward_error(next);
       // A volume that has moved on is compared in its next pool.
       if (next->has_redirect()) co_return false;
+      volume = co_await find_by_id(destination, "");  // It may have been renamed.
+    }
+    if (!volume) co_return forward_error(volume);
+    if (!*volume) {
       co_return make_error(ErrorCode::kNotFound,
                            "'{}' has moved to a pool in which its ID {} now belongs to another "
                            "volume; discard the cached data and attach it again",
                            expected_.name, destination.volume_id);
     }
     const Status status =
-        check_volume_identity(expected_.name, expected_.identity, result->volumes(0).identity());
+        check_volume_identity(expected_.name, expected_.identity, (*volume)->identity());
     if (!status) co_return forward_error(status);
+    expected_.name = (*volume)->name();
     co_return true;
+  }
+
+  // An empty name searches all volumes.
+  Task<Result<std::optional<proto::VolumeInfo>>> find_by_id(Location location,
+                                                            std::string name) const {
+    proto::Query query;
+    query.set_omits_snapshots(name.empty() && !is_snapshot_name(expected_.name));
+    query.set_volume_name(std::move(name));
+    const auto result = co_await query_location(location, query);
+    if (!result) co_return forward_error(result);
+    for (const proto::VolumeInfo& volume : result->volumes()) {
+      if (volume.id() == location.volume_id) co_return volume;
+    }
+    co_return std::nullopt;
   }
 
   // The source takes a volume back if the destination has lost it in a rollback.
@@ -486,11 +561,13 @@ class VolumeClient final : public MoveFollowingClient {
   ExpectedVolume expected_;
   bool is_identity_checked_ = true;  // In the pool of location_.
   Location location_;
-  std::vector<Address> recent_addresses_;  // That of location_, and then the one before it.
+  std::vector<VolumeAddress> addresses_;  // Where it has been. That of location_ is last.
   std::list<Request> requests_;
   std::list<Request> unused_requests_;  // Recycled, so that a request allocates nothing.
   std::vector<Callback<Status>> location_waiters_;
   Condition refusal_condition_;
+  Condition idle_condition_;
+  bool is_drained_ = false;
   bool is_attached_ = false;
   Status fence_status_;  // The refusal since which this client only reads.
   std::vector<RequestHandle> fenced_requests_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/client/move_history.h"
 #include "host/client/pool_client_set.h"
 
 namespace pairstore {
@@ -11,13 +12,29 @@ inline constexpr Duration kLocationCheckInterval = std::chrono::seconds(5);
 struct ExpectedVolume {
   std::string name;  // If it is empty, nothing is compared.
   proto::VolumeIdentity identity;
+  std::shared_ptr<MoveHistory> move_history = nullptr;  // Optional.
+};
+
+// Unlike a pool's client, it stays valid after a data loss.
+struct VolumeAddress {
+  std::string pool_name;
+  VolumeId volume_id = 0;
+
+  bool operator==(const VolumeAddress&) const = default;
 };
 
 class MoveFollowingClient : public PoolClient {
  public:
   // Succeeds if this process has passed the fences of every move since the client last followed
-  // one, so that another client may start in the volume's present pool. Works after kDataLoss.
-  virtual Task<Status> check_move_fences(std::optional<Duration> timeout) = 0;
+  // one, so that another client may start at address. Works after kDataLoss. Returns true if the
+  // client's volume exists elsewhere, so that address is that of another volume.
+  virtual Task<Result<bool>> check_move_fences(VolumeAddress address,
+                                               std::optional<Duration> timeout) = 0;
+  // True if requests go to address, through a pool client that has not failed permanently.
+  [[nodiscard]] virtual bool can_reach(const VolumeAddress& address) const = 0;
+  // Waits up to timeout for the unfinished requests. Those that a pool has refused because of a
+  // move, or refuses later, then fail with kCancelled. The others end with their pools' sessions.
+  virtual Task<> drain_requests(Duration timeout) = 0;
 };
 
 // Returns a client of whichever pool holds one volume, which follows the volume's moves. Its caller

@@ -1,8 +1,9 @@
 #include "host/gateway/export_sockets.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -14,63 +15,57 @@ namespace pairstore {
 
 class ExportSockets::Watch final : public nbd::SiblingWatch {
  public:
-  Watch(std::shared_ptr<ExportSockets> sockets, FileDescriptor socket, uint64_t number)
-      : sockets_(std::move(sockets)), socket_(std::move(socket)), number_(number) {}
-  Watch(const Watch&) = delete;
-  Watch& operator=(const Watch&) = delete;
-  ~Watch() override { record_end(); }
+  Watch(const std::shared_ptr<ExportSockets>& sockets, FileDescriptor socket)
+      : SiblingWatch(sockets), epoll_(sockets->epoll_), socket_(std::move(socket)) {}
+  ~Watch() override { release_socket(); }
 
-  [[nodiscard]] bool has_ending_sibling() const override {
-    if (!sockets_->is_spread_) return false;
-    std::array<epoll_event, kMaxEventCount> buffer;  // NOLINT(*-member-init): epoll_wait fills it.
-    const int event_count = epoll_wait(sockets_->epoll_.get(), buffer.data(), kMaxEventCount, 0);
-    if (event_count < 0 || sockets_->stopped_count_ > 0) return true;
-    if (event_count == 0) return false;
-    pollfd own_state{.fd = socket_.get(), .events = POLLRDHUP};
-    if (poll(&own_state, 1, 0) <= 0) return true;
-    // This connection is ending too. It waits only for those that cannot be waiting for it.
-    const auto precedes_own = [this](const epoll_event& event) {
-      return (event.events & EPOLLHUP) != 0 || event.data.u64 < number_;
-    };
-    return (own_state.revents & POLLHUP) == 0 &&
-           std::ranges::any_of(std::span(buffer).first(event_count), precedes_own);
+  [[nodiscard]] bool start_watching() const {
+    epoll_event event{.events = EPOLLRDHUP | EPOLLONESHOT, .data = {.u64 = get_id()}};
+    return socket_.is_open() && epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket_.get(), &event) == 0;
   }
 
-  void record_stop() override {
-    if (!std::exchange(is_stopped_, true)) ++sockets_->stopped_count_;
-  }
-
-  void record_end() override {
-    if (!socket_.is_open()) return;
-    epoll_ctl(sockets_->epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
-    socket_ = FileDescriptor();
-    if (is_stopped_) --sockets_->stopped_count_;
+  [[nodiscard]] Bytes peek_input() const override {
+    int size = 0;
+    if (!socket_.is_open() || ioctl(socket_.get(), FIONREAD, &size) != 0 || size == 0) return {};
+    Bytes input(size);
+    const ssize_t result = recv(socket_.get(), input.data(), input.size(), MSG_PEEK | MSG_DONTWAIT);
+    input.resize(std::max<ssize_t>(result, 0));
+    return input;
   }
 
  private:
-  static constexpr int kMaxEventCount = 64;
+  void release_socket() override {
+    if (socket_.is_open()) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_.get(), nullptr);
+    socket_ = FileDescriptor();
+  }
 
-  std::shared_ptr<ExportSockets> sockets_;
+  const FileDescriptor& epoll_;
   FileDescriptor socket_;  // A duplicate, because the stream closes its own before the end.
-  uint64_t number_;        // Rises with each connection.
-  bool is_stopped_ = false;
 };
 
-Result<std::shared_ptr<ExportSockets>> ExportSockets::create() {
-  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
-  if (!epoll.is_open()) return make_errno_error("create", "an epoll instance");
-  return std::make_shared<ExportSockets>(std::move(epoll));
+Result<std::shared_ptr<nbd::SiblingWatch>> ExportSockets::add_socket(const FileDescriptor& socket) {
+  if (!has_epoll_) {
+    epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+    if (!epoll_.is_open()) return make_errno_error("create", "an epoll instance");
+    has_epoll_ = true;
+  }
+  auto watch = std::make_shared<Watch>(shared_from_this(),
+                                       FileDescriptor(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)));
+  if (!watch->start_watching()) return make_errno_error("watch", "a client's socket");
+  return watch;
 }
 
-Result<std::shared_ptr<nbd::SiblingWatch>> ExportSockets::add_socket(const FileDescriptor& socket) {
-  FileDescriptor duplicate(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
-  epoll_event event{.events = EPOLLRDHUP, .data = {.u64 = ++socket_count_}};
-  if (!duplicate.is_open() ||
-      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, duplicate.get(), &event) != 0) {
-    return make_errno_error("watch", "a client's socket");
+// The kernel appends a socket to its list of ready ones when the event occurs.
+std::vector<ExportSockets::ConnectionId> ExportSockets::take_hangups() {
+  constexpr int kMaxEventCount = 64;
+  std::vector<ConnectionId> ids;
+  std::array<epoll_event, kMaxEventCount> buffer;  // NOLINT(*-member-init): epoll_wait fills it.
+  for (int count = kMaxEventCount; has_epoll_ && count == kMaxEventCount;) {
+    count = epoll_wait(epoll_.get(), buffer.data(), kMaxEventCount, 0);
+    PAIRSTORE_CHECK(count >= 0);  // Without a timeout, no signal interrupts it.
+    for (const epoll_event& event : std::span(buffer).first(count)) ids.push_back(event.data.u64);
   }
-  return std::make_shared<Watch>(shared_from_this(), std::move(duplicate),
-                                 uint64_t{event.data.u64});
+  return ids;
 }
 
 }  // namespace pairstore

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <vector>
 
 #include "base/error.h"
 #include "host/nbd/sibling_watch.h"
@@ -9,26 +10,22 @@
 
 namespace pairstore {
 
-// The sockets of one export's connections, on whichever event loops. Thread-safe.
-//
-// The kernel's state of a socket shows a close at once, even if the loop that serves it is stalled.
-class ExportSockets : public std::enable_shared_from_this<ExportSockets> {
+// The sockets of one export's connections. The kernel's state of a socket shows a close at once,
+// even if the loop that serves it is stalled or has not read the requests before it.
+class ExportSockets final : public nbd::ConnectionOrder,
+                            public std::enable_shared_from_this<ExportSockets> {
  public:
-  static Result<std::shared_ptr<ExportSockets>> create();
-  explicit ExportSockets(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
-
-  // Must precede the client's first request on socket. The result is used by one thread at a time.
+  // Must precede the client's first request on socket. Only one thread may call it.
   Result<std::shared_ptr<nbd::SiblingWatch>> add_socket(const FileDescriptor& socket);
-  // Must precede the first connection on a second event loop. Until then no watch reports anything.
-  void begin_spreading() { is_spread_ = true; }
 
  private:
   class Watch;
 
-  FileDescriptor epoll_;  // Reports the sockets that their peers have closed or shut down.
-  std::atomic<bool> is_spread_ = false;
-  std::atomic<uint64_t> socket_count_ = 0;
-  std::atomic<size_t> stopped_count_ = 0;
+  std::vector<ConnectionId> take_hangups() override;
+
+  // Reports each socket once, when its peer closes it or shuts it down. The first socket opens it.
+  FileDescriptor epoll_;
+  std::atomic<bool> has_epoll_ = false;
 };
 
 }  // namespace pairstore

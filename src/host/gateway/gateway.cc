@@ -120,13 +120,14 @@ Status run_socket_gateway(std::span<const ClaimedVolume> volumes, const GatewayO
 }
 
 Status run_device_gateway(const ClaimedVolume& claimed, const GatewayOptions& options,
-                          DeviceAttachment& attachment) {
+                          DeviceAttachment& attachment, const std::function<void()>& on_listening) {
   // Otherwise an allocation here could wait for writeback to the device. Threads inherit the flag.
   if (prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "cannot serve {}: {}; run as root",
                       attachment.get_device_path(), describe_errno());
   }
   const auto use_device = [&] {
+    on_listening();
     if (Status status = attachment.attach_device(claimed.volume.identity); !status) return status;
     wait_for_stop_signal();
     return attachment.release_device();

@@ -16,6 +16,6 @@ struct GatewayOptions {
 Status run_socket_gateway(std::span<const ClaimedVolume> volumes, const GatewayOptions& options,
                           const std::function<void()>& on_listening);
 Status run_device_gateway(const ClaimedVolume& claimed, const GatewayOptions& options,
-                          DeviceAttachment& attachment);
+                          DeviceAttachment& attachment, const std::function<void()>& on_listening);
 
 }  // namespace pairstore

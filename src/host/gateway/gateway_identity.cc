@@ -24,7 +24,12 @@ bool has_same_boot(const GatewayIdentity& identity, const WriterIdentity& writer
 constexpr int kStartLockAttemptCount = 50;
 constexpr int kMaxStartLockDelayMicroseconds = 20'000;
 
-enum class GatewayPhase : uint8_t { kAlive, kStarting };
+enum class GatewayPhase : uint8_t {
+  kAlive,
+  kStarting,
+  kListingVolumes,  // It has a kWriting lock for each volume. Release 0.2.0 has neither.
+  kWriting,
+};
 
 // A read lock on one byte of a socket's directory, which needs no further file. A directory that
 // cannot be opened has no locks.
@@ -34,11 +39,19 @@ class DirectoryLock {
     std::string text;
     std::ignore = absl::CUnescape(gateway.socket_path, &text);
     const std::filesystem::path path(text);
-    const std::string name = path.filename();
+    file_name_ = path.filename();
     directory_ =
         FileDescriptor(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    select_byte(phase);
+  }
+
+  // The locks that have been acquired stay.
+  DirectoryLock& select_byte(GatewayPhase phase, std::string_view volume_name = {}) {
+    const std::string name =
+        volume_name.empty() ? file_name_ : fmt::format("{}/{}", file_name_, volume_name);
     offset_ = static_cast<off_t>(
         XXH3_64bits_withSeed(name.data(), name.size(), std::to_underlying(phase)) >> 2);
+    return *this;
   }
 
   void acquire() { run_command(F_OFD_SETLK, F_RDLCK); }
@@ -52,6 +65,7 @@ class DirectoryLock {
     return fcntl(directory_.get(), command, &range) == 0 ? range.l_type : int16_t{F_UNLCK};
   }
 
+  std::string file_name_;
   FileDescriptor directory_;
   off_t offset_ = 0;
 };
@@ -91,10 +105,19 @@ std::string make_device_socket_path(std::string_view device_name) {
   return fmt::format("/run/pairstore-{}.sock", device_name);
 }
 
-FileDescriptor announce_gateway(const GatewayIdentity& identity) {
+FileDescriptor announce_gateway(const GatewayIdentity& identity,
+                                std::span<const std::string> volume_names) {
   DirectoryLock lock(identity.writer, GatewayPhase::kAlive);
   lock.acquire();
+  for (const std::string& name : volume_names) {
+    lock.select_byte(GatewayPhase::kWriting, name).acquire();
+  }
+  lock.select_byte(GatewayPhase::kListingVolumes).acquire();
   return lock.take_descriptor();
+}
+
+bool is_gateway_announced(const GatewayIdentity& identity) {
+  return DirectoryLock(identity.writer, GatewayPhase::kAlive).has_other_holder();
 }
 
 Result<FileDescriptor> lock_gateway_start(const GatewayIdentity& identity) {
@@ -118,11 +141,18 @@ bool is_same_gateway(const GatewayIdentity& identity, const WriterIdentity& writ
   return writer.socket_path == identity.writer.socket_path && has_same_boot(identity, writer);
 }
 
-GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer) {
+GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer,
+                              std::string_view volume_name) {
   std::string socket_path;
   if (!writer.is_gateway() || !has_same_boot(identity, writer) ||
       !absl::CUnescape(writer.socket_path, &socket_path)) {
     return GatewayPresence::kPresent;
+  }
+  // The holder may also be in another mount namespace, so only the pool can tell.
+  if (DirectoryLock lock(writer, GatewayPhase::kListingVolumes);
+      lock.has_other_holder() &&
+      !lock.select_byte(GatewayPhase::kWriting, volume_name).has_other_holder()) {
+    return GatewayPresence::kUnknown;
   }
   const std::string file_name = std::filesystem::path(socket_path).stem();
   const std::string device_name = file_name.substr(file_name.find('-') + 1);

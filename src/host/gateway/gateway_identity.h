@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "base/error.h"
@@ -31,13 +32,17 @@ std::string make_device_socket_path(std::string_view device_name);
 enum class GatewayPresence : uint8_t {
   kPresent,  // It runs, has left a device attached, or is not a gateway of this boot.
   kExited,   // Its socket refuses connections.
-  kUnknown,  // Its socket has been removed, or is in another mount namespace.
+  // Its socket has been removed, is in another mount namespace, or now serves other volumes.
+  kUnknown,
 };
 
 // Makes probe_gateway() report this gateway as present until the result is closed. A starting
 // gateway claims its volumes before it listens, and would otherwise be taken for one that has
-// exited.
-[[nodiscard]] FileDescriptor announce_gateway(const GatewayIdentity& identity);
+// exited. volume_names are those that it may write.
+[[nodiscard]] FileDescriptor announce_gateway(const GatewayIdentity& identity,
+                                              std::span<const std::string> volume_names);
+// True if a process, which may be paused, holds the result of announce_gateway() for this path.
+bool is_gateway_announced(const GatewayIdentity& identity);
 
 // Excludes other gateways that start on this socket path until the result is closed. They have one
 // identity, so each would fence the other as its predecessor.
@@ -45,6 +50,7 @@ Result<FileDescriptor> lock_gateway_start(const GatewayIdentity& identity);
 
 // True if writer has the machine, boot and socket path of identity.
 bool is_same_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
-GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
+GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer,
+                              std::string_view volume_name);
 
 }  // namespace pairstore

@@ -94,6 +94,9 @@ class VolumeClaimer {
     auto volume = runtime_.run_task(client_.find_mapped_volume(name));
     if (!volume) return volume;
     volume->is_read_only |= request_.mode == AttachMode::kReadOnly;
+    if (request_.mode == AttachMode::kForced) {
+      if (Status status = check_forced_claim(*volume); !status) return forward_error(status);
+    }
     // The pool compares the identity only when it grants a claim, and a reader takes none.
     Status status = check_volume_identity(
         name, request_.resumed_identity.value_or(proto::VolumeIdentity()), volume->identity);
@@ -121,6 +124,7 @@ class VolumeClaimer {
     ClaimedVolume& result = claimed_volumes.emplace_back(
         volume, describe_state(volume, volume.identity, volume.writer_change_count));
     if (volume.is_read_only) return {};
+    result.is_inherited = has_earlier_claim(volume);
     if (conditions->has_gateway_start()) {
       result.start.emplace().set_allows_duplicate_writes(request_.allows_duplicate_writes);
       result.start->set_fences_predecessor(absl::c_any_of(
@@ -131,6 +135,24 @@ class VolumeClaimer {
 
  private:
   using AttachVolume = proto::AccessCommand::AttachVolume;
+
+  // The pool would refuse these only after the writers of earlier volumes have been fenced.
+  static Status check_forced_claim(const VolumeDescription& volume) {
+    if (volume.is_read_only) {
+      return make_error(ErrorCode::kReadOnly,
+                        "'{}' is read-only for this host, so --force cannot claim it; attach it "
+                        "without --force",
+                        volume.name);
+    }
+    return volume.access.is_shared() ? make_shared_claim_error(volume.name) : Status();
+  }
+
+  // True if the volume's claim was this gateway's, or passes to it without --force.
+  [[nodiscard]] bool has_earlier_claim(const VolumeDescription& volume) const {
+    return (request_.mode != AttachMode::kForced && !volume.access.writer_host_name().empty()) ||
+           absl::c_any_of(volume.writers,
+                          std::bind_front(is_same_gateway, std::cref(request_.gateway)));
+  }
 
   [[nodiscard]] ExportState describe_state(const VolumeDescription& volume,
                                            const proto::VolumeIdentity& identity,
@@ -175,10 +197,12 @@ class VolumeClaimer {
     }
     if (request_.mode != AttachMode::kDefault) return conditions;
     for (const WriterIdentity& writer : volume.writers) {
-      const GatewayPresence presence = probe_gateway(request_.gateway, writer);
+      const GatewayPresence presence = probe_gateway(request_.gateway, writer, volume.name);
       if (is_same_gateway(request_.gateway, writer)) {
-        // It may have this socket path in another mount namespace.
-        if (is_new_socket && presence == GatewayPresence::kUnknown && is_running(volume, writer)) {
+        // Its socket may have been removed, or have this path in another mount namespace.
+        const bool may_run = request_.has_live_predecessor ||
+                             (is_new_socket && presence == GatewayPresence::kUnknown);
+        if (may_run && is_running(volume, writer)) {
           return make_rival_error(volume.name, writer);
         }
         // A predecessor from below feature level 3 is a separate writer to the pool.
@@ -260,6 +284,7 @@ void release_volumes(const ClaimRequest& request, std::span<const ClaimedVolume>
   // The last session that joins a claim releases it when it closes.
   const auto join_claims = [&](UringRuntime& runtime, ClusterClient& client) {
     for (const ClaimedVolume& claimed : volumes) {
+      if (claimed.is_inherited) continue;
       if (!runtime.run_task(client.claim_volume(claimed.volume, AttachMode::kDefault))) break;
     }
     return Status();

@@ -69,9 +69,10 @@ std::vector<NbdExport> GatewayWorker::create_exports(const Options& options) {
   const GatewayIdentity& identity = options.identity;
   std::vector<NbdExport> exports;
   std::vector<ClusterClient*> shared_clients(options.max_client_count);
-  for (const auto& [volume, state, start] : options.volumes) {
+  for (const ClaimedVolume& claimed : options.volumes) {
+    const VolumeDescription& volume = claimed.volume;
     // A pool below feature level 5 fences a predecessor only by the name of a volume's session.
-    const bool needs_name = !volume.is_read_only && !start;
+    const bool needs_name = !volume.is_read_only && !claimed.start;
     ClusterClient*& shared_client = shared_clients[exports.size() % shared_clients.size()];
     ClusterClient* client = needs_name ? nullptr : shared_client;
     if (client == nullptr) {
@@ -84,8 +85,9 @@ std::vector<NbdExport> GatewayWorker::create_exports(const Options& options) {
     }
     exports.push_back(make_export(*client, volume));
     pool_clients_.try_emplace({volume.pool.get_pool().name, client}, exports.back().client);
-    if (!options.is_additional) exports.back().gateway_start = start;
-    exports.back().claim_generation = state.claim_generation;
+    if (!options.is_additional) exports.back().gateway_start = claimed.start;
+    exports.back().claim_generation = claimed.state.claim_generation;
+    exports.back().connection_order = claimed.connection_order;
   }
   return exports;
 }

@@ -29,11 +29,16 @@ class WorkerGroup final : public nbd::ConnectionServer {
   WorkerGroup(UringRuntime& runtime, std::span<const ClaimedVolume> volumes,
               GatewayIdentity identity, const NbdLimits& limits)
       : runtime_(runtime),
-        volumes_(volumes),
+        volumes_(volumes.begin(), volumes.end()),
         identity_(std::move(identity)),
         limits_(limits),
         start_condition_(runtime),
-        exports_(volumes.size()) {}
+        exports_(volumes.size()) {
+    for (size_t index = 0; index < volumes_.size(); ++index) {
+      volumes_[index].connection_order = exports_[index].sockets;
+      volumes_[index].volume.move_history = std::make_shared<MoveHistory>();
+    }
+  }
 
   Status start_first_workers(std::vector<MetricSource>& metric_sources) {
     const ThreadMode mode = volumes_.front().volume.pool.get_settings().threads.mode;
@@ -54,14 +59,6 @@ class WorkerGroup final : public nbd::ConnectionServer {
     for (size_t index = 0; index < volumes_.size(); ++index) {
       exports_[index].routes.push_back({.worker = workers_[index % first_worker_count_].get(),
                                         .export_index = index / first_worker_count_});
-      // The one session of a volume in an earlier pool fences any other of its name.
-      if (max_worker_count_ == first_worker_count_ ||
-          (!volumes_[index].volume.is_read_only && !volumes_[index].start)) {
-        continue;
-      }
-      auto sockets = ExportSockets::create();
-      if (!sockets) return forward_error(sockets);
-      exports_[index].sockets = std::move(*sockets);
     }
     return {};
   }
@@ -74,27 +71,26 @@ class WorkerGroup final : public nbd::ConnectionServer {
                                 nbd::NegotiatedExport negotiated) override {
     DetachedStream detached = detach_stream(std::move(stream));
     Export& volume = exports_[negotiated.export_index];
-    Route* route = &volume.routes.front();
-    if (volume.sockets) {
-      auto siblings = volume.sockets->add_socket(detached.socket);
-      if (!siblings) co_return forward_error(siblings);
-      negotiated.siblings = std::move(*siblings);
-      route = &select_route(negotiated.export_index);
-    }
+    auto siblings = volume.sockets->add_socket(detached.socket);
+    if (!siblings) co_return forward_error(siblings);
+    negotiated.siblings = std::move(*siblings);
+    Route* route = &select_route(negotiated.export_index);
     ++route->connection_count;
+    bool has_ended = false;
     if (route->state == RouteState::kStarting) {
       const auto has_started = [route] { return route->state != RouteState::kStarting; };
       const auto wait = start_condition_.wait_until(has_started, kWorkerStartTimeout);
       co_await wait;
+      // The client may have written through another gateway before the new session existed.
+      has_ended = negotiated.siblings->has_hung_up();
     }
-    if (route->state != RouteState::kReady) {
+    if (route->state != RouteState::kReady || has_ended) {
       --route->connection_count;
       route = &volume.routes.front();
       ++route->connection_count;
     }
     if (is_stopping_) co_return make_error(ErrorCode::kCancelled, "the gateway is stopping");
     negotiated.export_index = route->export_index;
-    negotiated.is_spread = volume.routes.size() > 1;
     const auto transmission =
         route->worker->serve_connection(std::move(detached), std::move(negotiated));
     const Status status = co_await transmission;
@@ -122,8 +118,8 @@ class WorkerGroup final : public nbd::ConnectionServer {
   };
 
   struct Export {
-    std::list<Route> routes;                 // That of its first worker is first.
-    std::shared_ptr<ExportSockets> sockets;  // Null if it gets no additional worker.
+    std::list<Route> routes;  // That of its first worker is first.
+    std::shared_ptr<ExportSockets> sockets = std::make_shared<ExportSockets>();
   };
 
   Status start_worker(const GatewayWorker::Options& options) {
@@ -138,11 +134,13 @@ class WorkerGroup final : public nbd::ConnectionServer {
     Route& least_used = *std::ranges::min_element(volume.routes, {}, [](const Route& route) {
       return route.state == RouteState::kFailed ? SIZE_MAX : route.connection_count;
     });
-    if (least_used.connection_count == 0 || volume.routes.size() == kMaxWorkersPerVolume ||
+    // The one session of a volume in an earlier pool fences any other of its name.
+    const ClaimedVolume& claimed = volumes_[export_index];
+    if ((!claimed.volume.is_read_only && !claimed.start) || least_used.connection_count == 0 ||
+        volume.routes.size() == kMaxWorkersPerVolume ||
         first_worker_count_ + start_tasks_.size() == max_worker_count_) {
       return least_used;
     }
-    volume.sockets->begin_spreading();
     Route& route = volume.routes.emplace_back(Route{.state = RouteState::kStarting});
     start_tasks_.push_back(start_route(export_index, route));
     return route;
@@ -154,7 +152,7 @@ class WorkerGroup final : public nbd::ConnectionServer {
     const Route& first = exports_[export_index].routes.front();
     Status status = co_await first.worker->confirm_export(first.export_index);
     if (is_stopping_) co_return;
-    GatewayWorker::Options options{.volumes = volumes_.subspan(export_index, 1),
+    GatewayWorker::Options options{.volumes = std::span(volumes_).subspan(export_index, 1),
                                    .identity = identity_,
                                    .limits = limits_,
                                    .is_additional = true};
@@ -171,7 +169,7 @@ class WorkerGroup final : public nbd::ConnectionServer {
   }
 
   UringRuntime& runtime_;
-  std::span<const ClaimedVolume> volumes_;
+  std::vector<ClaimedVolume> volumes_;
   GatewayIdentity identity_;
   NbdLimits limits_;
   size_t first_worker_count_ = 0;

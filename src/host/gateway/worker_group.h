@@ -5,7 +5,7 @@
 namespace pairstore {
 
 // Starts event loop threads that serve the connections of listener_runtime, on which the result is
-// used. An export index is an index into volumes, which is not empty and must outlive the result.
+// used. An export index is an index into volumes, which is not empty.
 //
 // Each volume has a first thread, and these share the memory limit equally. A volume with several
 // connections gets additional ones. metric_sources receives an entry for each first thread.

@@ -19,7 +19,7 @@ class Admission {
   [[nodiscard]] bool can_admit(size_t export_index, uint64_t connection_bytes,
                                uint64_t request_bytes) const {
     const ExportBudget& volume = exports_[export_index];
-    return volume.block_count == 0 && connection_bytes < limits_.connection_memory_bytes &&
+    return connection_bytes < limits_.connection_memory_bytes &&
            (has_memory(volume) ||
             connection_bytes + request_bytes <= limits_.guaranteed_memory_bytes);
   }
@@ -34,16 +34,10 @@ class Admission {
     if ((was_full && !is_full()) || (!had_memory && has_memory(volume))) condition_.notify_all();
   }
 
-  // A client is a connection that can still receive replies. remove_client() returns
-  // true if the export has none left.
+  // A client is a connection whose requests must be executed. remove_client() returns true if the
+  // export has none left.
   void add_client(size_t export_index) { ++exports_[export_index].client_count; }
   bool remove_client(size_t export_index) { return --exports_[export_index].client_count == 0; }
-
-  // No request to the export is admitted until each block_export() has its unblock_export().
-  void block_export(size_t export_index) { ++exports_[export_index].block_count; }
-  void unblock_export(size_t export_index) {
-    if (--exports_[export_index].block_count == 0) condition_.notify_all();
-  }
 
   // Notified when can_admit() may have become true. Waiters resume in the order of their arrival.
   Condition& get_condition() { return condition_; }
@@ -51,7 +45,6 @@ class Admission {
  private:
   struct ExportBudget {
     uint64_t memory_bytes = 0;
-    size_t block_count = 0;
     size_t client_count = 0;
   };
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "host/client/pool_client.h"
+#include "host/nbd/sibling_watch.h"
 
 namespace pairstore {
 
@@ -22,6 +23,8 @@ struct NbdExport {
   std::optional<uint32_t> claim_generation = std::nullopt;
   // Optional, for a snapshot. See nbd::DirtyBitmap.
   std::optional<proto::SnapshotComparison> comparison = std::nullopt;
+  // Common to the event loops that serve the export. If it is null, TransmissionServer creates one.
+  std::shared_ptr<nbd::ConnectionOrder> connection_order = nullptr;
 };
 
 // Fails with kNotFound if the volume no longer exists for this host.

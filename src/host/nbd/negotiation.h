@@ -15,8 +15,7 @@ struct NegotiatedExport {
   bool is_read_only = false;
   bool has_structured_replies = false;
   bool has_allocation_context = false;
-  bool is_spread = false;  // The export has another connection on another event loop.
-  std::shared_ptr<SiblingWatch> siblings;  // Null if one event loop serves the export.
+  std::shared_ptr<SiblingWatch> siblings;  // If it is null, TransmissionServer creates one.
   bool has_dirty_bitmap_context = false;
 };
 

@@ -10,7 +10,8 @@ namespace {
 
 // Charged for each request besides its buffer, which bounds the number of requests without data.
 constexpr uint64_t kRequestOverhead = 512;
-constexpr Duration kSiblingCheckInterval = std::chrono::milliseconds(1);
+constexpr Duration kMinPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(32);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -18,9 +19,14 @@ size_t get_buffer_size(const RequestHeader& header) {
   return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
 }
 
-bool is_disconnect_request(ByteSpan data) {
-  const auto header = consume_struct<RequestHeader>(data);
-  return header && header->command.get() == Command::kDisconnect;
+bool is_write_request(const RequestHeader& header) {
+  const Command command = header.command.get();
+  return command == Command::kWrite || command == Command::kTrim ||
+         command == Command::kWriteZeroes;
+}
+
+Status make_cancellation_error() {
+  return make_error(ErrorCode::kCancelled, "the client has disconnected");
 }
 
 }  // namespace
@@ -34,37 +40,57 @@ Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const N
       negotiated_(std::move(negotiated)),
       admission_(admission),
       claim_(claim),
-      stop_condition_(clock) {
+      stop_condition_(clock),
+      poll_timer_(clock.create_timer([this] { poll_sockets(); })),
+      are_writes_cancelled_(negotiated_.siblings->is_superseded()) {
   stream_->set_handler(*this);
   admission_.add_client(negotiated_.export_index);
 }
 
 Task<Status> Transmission::serve_requests() {
   if (stream_) stream_->set_reading_paused(false);
-  while (state_ != State::kStopped || request_bytes_ > 0) co_await stop_condition_.wait();
-  admission_.unblock_export(negotiated_.export_index);
-  if (negotiated_.siblings) negotiated_.siblings->record_end();
+  while (state_ != State::kStopped || write_count_ > 0) co_await stop_condition_.wait();
+  negotiated_.siblings->record_end();
+  admission_.get_condition().notify_all();
+  co_await serve_deferred_reads();
   while (memory_bytes_ > 0) co_await stop_condition_.wait();
-  if (stream_) admission_.remove_client(negotiated_.export_index);
+  if (!is_abandoned_) admission_.remove_client(negotiated_.export_index);
   stream_.reset();
   co_return status_;
 }
 
-void Transmission::handle_other_connection() {
-  shares_export_ = true;
-  close_if_abandoned();
+Task<> Transmission::serve_deferred_reads() {
+  while (!deferred_reads_.empty()) {
+    if (!can_admit_deferred_read()) {
+      co_await admission_.get_condition().wait();
+      continue;
+    }
+    std::unique_ptr<Request> request = create_request(deferred_reads_.front());
+    deferred_reads_.pop_front();
+    allocate_buffer(*request);
+    submit_request(std::move(request));
+  }
+}
+
+void Transmission::disconnect_client() {
+  if (stream_) handle_close({ErrorCode::kCancelled, "the gateway is stopping"});
 }
 
 void Transmission::handle_write_resumption() {
-  if (stream_ && stream_->is_closed_by_peer()) {
-    handle_close({ErrorCode::kUnavailable, "closed by the peer"});
+  DisconnectScanner scanner = scanner_;
+  scanner.scan_input(negotiated_.siblings->peek_input());
+  const bool has_violated_protocol = !status_ && status_.error().code == ErrorCode::kProtocolError;
+  if (!stream_ || has_violated_protocol || scanner.has_disconnect_request() ||
+      negotiated_.siblings->has_hung_up()) {
+    cancel_writes();
   }
-  if (!stream_ || has_disconnect_request_) cancel_writes();
 }
 
 void Transmission::cancel_writes() {
-  const Status status = make_error(ErrorCode::kCancelled, "the client has disconnected");
-  for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status);
+  are_writes_cancelled_ = true;
+  for (const auto& request : std::exchange(held_writes_, {})) {
+    finish_request(*request, make_cancellation_error());
+  }
   volume_.client->cancel_writes({this});
 }
 
@@ -74,14 +100,10 @@ void Transmission::shut_down() {
   stop_reading();
 }
 
-// The export admits nothing until the pool has answered this connection's requests, so that a write
-// that the client has abandoned cannot be applied after a write on its next connection.
 void Transmission::stop_reading() {
   const State previous_state = std::exchange(state_, State::kStopped);
-  if (previous_state != State::kStopped) {
-    admission_.block_export(negotiated_.export_index);
-    if (negotiated_.siblings) negotiated_.siblings->record_stop();
-  }
+  if (previous_state != State::kStopped) negotiated_.siblings->record_stop();
+  poll_timer_->cancel();
   if (previous_state == State::kReadingPayload) request_bytes_ -= next_request_->get_memory_size();
   next_request_.reset();
   if (stream_) stream_->set_reading_paused(true);
@@ -89,9 +111,7 @@ void Transmission::stop_reading() {
 }
 
 size_t Transmission::handle_data(ByteSpan data) {
-  const bool is_orderly_close =
-      state_ == State::kReadingHeader && request_bytes_ == 0 && is_disconnect_request(data);
-  if (!is_orderly_close && close_if_abandoned()) return 0;
+  scanner_.scan_input(data.subspan(unconsumed_size_));
   check_siblings();
   ByteSpan remaining = data;
   while (true) {
@@ -101,6 +121,7 @@ size_t Transmission::handle_data(ByteSpan data) {
     if (!header) break;
     handle_header(*header);
   }
+  unconsumed_size_ = remaining.size();
   return data.size() - remaining.size();
 }
 
@@ -108,24 +129,19 @@ void Transmission::handle_drain() { update_memory_use(); }
 
 void Transmission::handle_close(const Error& /*error*/) {
   // After NBD_CMD_DISC, the protocol requires that the requests are still executed.
-  const bool is_abandoned = state_ != State::kStopped;
-  if (is_abandoned) {
+  is_abandoned_ = state_ != State::kStopped;
+  if (is_abandoned_) {
     status_ = make_error(ErrorCode::kUnavailable, "the client closed without NBD_CMD_DISC");
   }
   stream_.reset();
+  if (!std::exchange(deferred_reads_, {}).empty()) admission_.get_condition().notify_all();
   stop_reading();
-  if (is_abandoned) cancel_writes();
-  const bool was_last_client = admission_.remove_client(negotiated_.export_index);
-  // Abandoned requests must not use the volume's limit, nor delay the next connection.
-  if (was_last_client && is_abandoned) volume_.client->cancel_requests(volume_.volume_id);
-}
-
-// A closed socket still delivers its buffered writes, which the client may have repeated on another
-// connection since.
-bool Transmission::close_if_abandoned() {
-  if (!shares_export_ || state_ == State::kStopped || !stream_->is_closed_by_peer()) return false;
-  handle_close({ErrorCode::kUnavailable, "closed by the peer"});
-  return true;
+  if (!is_abandoned_) return;
+  cancel_writes();
+  // Abandoned reads must not use the volume's limit.
+  if (admission_.remove_client(negotiated_.export_index)) {
+    volume_.client->cancel_requests(volume_.volume_id);
+  }
 }
 
 void Transmission::handle_header(const RequestHeader& header) {
@@ -135,55 +151,95 @@ void Transmission::handle_header(const RequestHeader& header) {
         make_error(ErrorCode::kProtocolError, "request magic {:#x} is invalid", header.magic.get());
   }
   if (!status_ || command == Command::kDisconnect) {
-    has_disconnect_request_ = true;
     stop_reading();
     return;
   }
-  next_request_ = std::make_unique<Request>(
-      Request{.header = header, .validation = validate_request(header, negotiated_)});
-  if (next_request_->validation) next_request_->buffer_size = get_buffer_size(header);
-  if (can_admit_request()) {
-    admit_request();
+  next_request_ = create_request(header);
+  if (can_admit_request() || can_defer_request()) {
+    start_request();
   } else {
     admission_task_ = wait_for_admission();
   }
 }
 
+std::unique_ptr<Transmission::Request> Transmission::create_request(
+    const RequestHeader& header) const {
+  auto request = std::make_unique<Request>(
+      Request{.header = header, .validation = validate_request(header, negotiated_)});
+  if (request->validation) request->buffer_size = get_buffer_size(header);
+  return request;
+}
+
 void Transmission::check_siblings() {
-  has_ending_sibling_ = state_ != State::kStopped && negotiated_.siblings &&
+  has_ending_sibling_ = state_ != State::kStopped && !volume_.is_read_only &&
                         negotiated_.siblings->has_ending_sibling();
 }
 
 bool Transmission::can_admit_request() const {
-  return !has_ending_sibling_ &&
-         admission_.can_admit(negotiated_.export_index, memory_bytes_, next_request_->buffer_size);
+  if (has_ending_sibling_) return false;
+  const size_t buffer_size = next_request_->buffer_size;
+  if (!has_hung_up_ || !is_write_request(next_request_->header)) {
+    return admission_.can_admit(negotiated_.export_index, memory_bytes_, buffer_size);
+  }
+  // See deferred_reads_. Unsent replies do not count.
+  return request_bytes_ == 0 ||
+         admission_.can_admit(negotiated_.export_index, request_bytes_, buffer_size);
+}
+
+bool Transmission::can_defer_request() const {
+  return has_hung_up_ && !has_ending_sibling_ && !is_write_request(next_request_->header);
+}
+
+bool Transmission::can_admit_deferred_read() const {
+  return !deferred_reads_.empty() && admission_.can_admit(negotiated_.export_index, memory_bytes_,
+                                                          get_buffer_size(deferred_reads_.front()));
+}
+
+void Transmission::poll_sockets() {
+  if (has_ending_sibling_) check_siblings();
+  has_hung_up_ = negotiated_.siblings->has_hung_up();
+  if (can_admit_request() || can_defer_request()) admission_.get_condition().notify_all();
+  poll_interval_ = std::min(2 * poll_interval_, kMaxPollInterval);
+  poll_timer_->start(poll_interval_);
 }
 
 Task<> Transmission::wait_for_admission() {
   state_ = State::kAwaitingAdmission;
   stream_->set_reading_paused(true);
-  while (!can_admit_request()) {
-    co_await admission_.get_condition().wait(
-        has_ending_sibling_ ? std::optional(kSiblingCheckInterval) : std::nullopt);
+  poll_interval_ = kMinPollInterval;
+  poll_timer_->start(poll_interval_);
+  while (!can_admit_request() && !can_defer_request()) {
+    co_await admission_.get_condition().wait();
     if (state_ == State::kStopped) co_return;
     if (has_ending_sibling_) check_siblings();
   }
-  if (close_if_abandoned()) co_return;
+  poll_timer_->cancel();
   stream_->set_reading_paused(false);
-  admit_request();
+  start_request();
 }
 
-void Transmission::admit_request() {
-  Request& request = *next_request_;
+void Transmission::start_request() {
+  const RequestHeader header = next_request_->header;
+  state_ = State::kReadingHeader;
+  if (!can_admit_request()) {
+    deferred_reads_.push_back(header);
+    next_request_.reset();
+    return;
+  }
+  allocate_buffer(*next_request_);
+  received_payload_size_ = 0;
+  if (header.command.get() == Command::kWrite && header.length.get() > 0) {
+    state_ = State::kReadingPayload;
+  } else {
+    submit_request(std::move(next_request_));
+  }
+}
+
+void Transmission::allocate_buffer(Request& request) {
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)
   request.buffer = std::make_unique_for_overwrite<std::byte[]>(request.buffer_size);
   request_bytes_ += request.get_memory_size();
-  received_payload_size_ = 0;
-  const bool has_payload =
-      request.header.command.get() == Command::kWrite && request.header.length.get() > 0;
-  state_ = has_payload ? State::kReadingPayload : State::kReadingHeader;
   update_memory_use();
-  if (!has_payload) submit_request(std::move(next_request_));
 }
 
 void Transmission::consume_payload(ByteSpan& data) {
@@ -202,6 +258,10 @@ void Transmission::consume_payload(ByteSpan& data) {
 
 void Transmission::submit_request(std::unique_ptr<Request> request) {
   const Command command = request->header.command.get();
+  if (is_write_request(request->header)) {
+    ++write_count_;
+    if (are_writes_cancelled_) request->validation = make_cancellation_error();
+  }
   if (!request->validation || command == Command::kFlush) {
     finish_request(*request, request->validation);
     return;
@@ -242,6 +302,7 @@ Task<> Transmission::attach_before_writes() {
   is_attached_ = status.has_value();
   for (auto& request : std::exchange(held_writes_, {})) {
     request->validation = status;
+    --write_count_;  // submit_request() counts it again.
     submit_request(std::move(request));
   }
 }
@@ -277,6 +338,7 @@ void Transmission::finish_request(const Request& request, const Status& status,
     send_reply(*stream_, request.header, negotiated_,
                status ? Result<ByteSpan>(reply_data) : forward_error(status));
   }
+  if (is_write_request(request.header)) --write_count_;
   request_bytes_ -= request.get_memory_size();
   update_memory_use();
 }
@@ -287,6 +349,7 @@ void Transmission::update_memory_use() {
                                bytes);
   if (state_ == State::kStopped) {
     stop_condition_.notify_all();
+    if (can_admit_deferred_read()) admission_.get_condition().notify_all();
   } else if (state_ == State::kAwaitingAdmission && can_admit_request()) {
     admission_.get_condition().notify_all();
   }

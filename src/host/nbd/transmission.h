@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "base/task_set.h"
 #include "host/nbd/admission.h"
 #include "host/nbd/dirty_bitmap.h"
+#include "host/nbd/disconnect_scanner.h"
 #include "host/nbd/export_claim.h"
 #include "host/nbd/nbd_protocol.h"
 #include "host/nbd/negotiation.h"
@@ -14,7 +16,7 @@ namespace pairstore::nbd {
 // The transmission phase of one connection: passes its requests to the pool client.
 class Transmission final : private StreamHandler {
  public:
-  // stream is paused.
+  // stream is paused, and negotiated has siblings.
   Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
                NegotiatedExport negotiated, Admission& admission, ExportClaim& claim);
 
@@ -24,11 +26,12 @@ class Transmission final : private StreamHandler {
   Task<Status> serve_requests();
   // Reads no more requests. The connection closes once those already submitted are answered.
   void shut_down();
-  // Must be called when the export has another connection, before either submits a further request.
-  void handle_other_connection();
+  // Closes the connection without any further reply.
+  void disconnect_client();
   // Must be called when another gateway may have written the volume. If the client has
   // disconnected, it may have repeated its writes there, so the unfinished ones are cancelled.
   void handle_write_resumption();
+  [[nodiscard]] bool has_unfinished_writes() const { return write_count_ > 0; }
 
  private:
   void stop_reading();
@@ -54,13 +57,17 @@ class Transmission final : private StreamHandler {
   void handle_drain() override;
   void handle_close(const Error& error) override;
 
-  // Returns true if it has discarded the remaining input.
-  bool close_if_abandoned();
   void handle_header(const RequestHeader& header);
   void check_siblings();
   [[nodiscard]] bool can_admit_request() const;
+  [[nodiscard]] bool can_defer_request() const;
+  [[nodiscard]] bool can_admit_deferred_read() const;
+  [[nodiscard]] std::unique_ptr<Request> create_request(const RequestHeader& header) const;
+  void poll_sockets();
   Task<> wait_for_admission();
-  void admit_request();
+  void start_request();
+  void allocate_buffer(Request& request);
+  Task<> serve_deferred_reads();
   void consume_payload(ByteSpan& data);
   void submit_request(std::unique_ptr<Request> request);
   Task<> attach_before_writes();
@@ -82,9 +89,21 @@ class Transmission final : private StreamHandler {
   uint64_t memory_bytes_ = 0;   // request_bytes_ plus queued replies, as reported to admission_.
   Condition stop_condition_;
   Task<> admission_task_;
-  bool shares_export_ = false;       // It has been open together with another connection.
-  bool has_ending_sibling_ = false;  // As of a time after the input that is being handled.
-  bool has_disconnect_request_ = false;
+  // Runs during kAwaitingAdmission, because neither another loop nor a paused stream reports an
+  // end.
+  std::unique_ptr<Timer> poll_timer_;
+  Duration poll_interval_{};
+  size_t write_count_ = 0;  // The submitted writes, trims and zeroes that are unfinished.
+  // Other connections wait for the writes of a client that has hung up, which may never read its
+  // replies. So the requests that precede those writes and lack memory are executed after them.
+  // The socket's buffer bounds their number.
+  std::deque<RequestHeader> deferred_reads_;
+  bool has_hung_up_ = false;
+  bool is_abandoned_ = false;          // The client has closed without NBD_CMD_DISC.
+  bool are_writes_cancelled_ = false;  // Also those that have yet to be read.
+  bool has_ending_sibling_ = false;    // As of a time after the input that is being handled.
+  DisconnectScanner scanner_;          // It has seen all input that stream_ has presented.
+  size_t unconsumed_size_ = 0;         // The part of that which stream_ will present again.
   bool is_attached_ = false;
   std::vector<std::unique_ptr<Request>> held_writes_;  // They wait for attachment_task_.
   Task<> attachment_task_;

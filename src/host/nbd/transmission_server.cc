@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/logger.h"
 
 namespace pairstore::nbd {
@@ -13,12 +15,17 @@ TransmissionServer::TransmissionServer(Clock& clock, std::vector<NbdExport> expo
       claims_(exports_.begin(), exports_.end()),
       transmissions_(exports_.size()),
       admission_(clock, limits, exports_.size()),
-      disconnect_condition_(clock) {}
+      disconnect_condition_(clock) {
+  for (NbdExport& volume : exports_) {
+    if (!volume.connection_order) volume.connection_order = std::make_shared<ConnectionOrder>();
+  }
+}
 
 void TransmissionServer::open_sessions() {
   for (size_t index = 0; index < exports_.size(); ++index) {
     const NbdExport& volume = exports_[index];
     volume.client->add_resumption_handler([this, index] {
+      exports_[index].connection_order->record_resumption();
       for (Transmission* transmission : transmissions_[index]) {
         transmission->handle_write_resumption();
       }
@@ -32,10 +39,11 @@ Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream
                                                   NegotiatedExport negotiated) {
   const size_t index = negotiated.export_index;
   std::list<Transmission*>& siblings = transmissions_[index];
-  for (Transmission* sibling : siblings) sibling->handle_other_connection();
+  if (!negotiated.siblings) {
+    negotiated.siblings = std::make_shared<SiblingWatch>(exports_[index].connection_order);
+  }
   Transmission transmission(clock_, std::move(stream), exports_[index], negotiated, admission_,
                             claims_[index]);
-  if (!siblings.empty() || negotiated.is_spread) transmission.handle_other_connection();
   const auto entry = siblings.insert(siblings.end(), &transmission);
   ++connection_count_;
   const absl::Cleanup remove_entry = [this, &siblings, entry] {
@@ -65,19 +73,28 @@ Task<> TransmissionServer::shut_down(Duration timeout, bool keeps_claims) {
     Logger("nbd").log_warning("closing {} connections that have unanswered requests",
                               connection_count_);
   }
-  // An unanswered write may still be applied, so it needs the claim too.
-  if (keeps_claims || !is_drained) co_return;
+  if (keeps_claims) co_return;
+  std::vector<PoolClient*> clients;
+  for (size_t index = 0; index < exports_.size(); ++index) {
+    // An unanswered write may still be applied, so it needs the claim too.
+    if (std::ranges::none_of(transmissions_[index], &Transmission::has_unfinished_writes)) {
+      clients.push_back(exports_[index].client);
+    }
+    // A closed session fails its requests, and a client does not retry after an error.
+    for (Transmission* transmission : transmissions_[index]) transmission->disconnect_client();
+  }
+  if (!is_drained) timeout /= 4;
   // Exports can share a session, so none is closed before all have followed their moves.
   const TimePoint deadline = clock_.get_time() + timeout;
   std::vector<Task<>> followers;
-  followers.reserve(exports_.size());
-  for (const NbdExport& volume : exports_)
-    followers.push_back(volume.client->follow_claim(timeout / 4 * 3));
+  followers.reserve(clients.size());
+  for (PoolClient* client : clients) followers.push_back(client->follow_claim(timeout / 4 * 3));
   for (const Task<>& follower : followers) co_await follower;
   std::vector<Task<Status>> closures;
-  closures.reserve(exports_.size());
-  for (const NbdExport& volume : exports_)
-    closures.push_back(volume.client->close_session(deadline - clock_.get_time()));
+  closures.reserve(clients.size());
+  for (PoolClient* client : clients) {
+    closures.push_back(client->close_session(deadline - clock_.get_time()));
+  }
   for (const Task<Status>& closure : closures) {
     const Status status = co_await closure;
     if (!status) Logger("nbd").log_warning("cannot release a claim: {}", status.error().message);

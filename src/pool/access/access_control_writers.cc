@@ -10,6 +10,7 @@ namespace pairstore {
 proto::VolumeAccess AccessControl::describe_own_writers(VolumeId volume_id,
                                                         CredentialId credential_id) const {
   proto::VolumeAccess access;
+  access.set_is_shared(claims_.is_shared(volume_id));
   for (const WriterIdentity& writer : claims_.list_writers(volume_id)) {
     if (writer.host_name != get_host_name(credential_id)) {
       access.set_has_writer_of_other_host(true);

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
 #include "protocol/writer_change_count.h"
+#include "protocol/writer_errors.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -114,10 +115,7 @@ Status WriterClaims::check_write(const Volume& volume, const WriterSession& writ
 
 Status WriterClaims::check_exclusive(const Volume& volume) const {
   if (!get_claim(volume.id()).is_shared) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "volume '{}' is shared, so it has no single writer to fence; use 'pairstore "
-                    "volume unmap' to stop a host",
-                    volume.name());
+  return make_shared_claim_error(volume.name());
 }
 
 std::vector<WriterIdentity> WriterClaims::list_other_boots(const Volume& volume,

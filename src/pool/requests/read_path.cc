@@ -245,7 +245,7 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
     *info.mutable_access() = access.describe_volume(volume.id());
     add_protection_info(state_.get_catalog(), volume, info);
   } else if (auto own = access.describe_own_writers(volume.id(), credential_id);
-             own.writers_size() > 0) {
+             own.writers_size() > 0 || own.is_shared()) {
     *info.mutable_access() = std::move(own);
   }
   return info;

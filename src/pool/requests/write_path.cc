@@ -140,6 +140,14 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context,
   const auto volume = permission ? state_.get_catalog().check_write_range(
                                        request.volume_id, request.offset, request.length)
                                  : forward_error(permission);
+  if (const Status order = volume ? arbiter_.check_gateway_write(request) : Status(); !order) {
+    if (order.error().is_retryable()) {
+      replies_.send_immediate_reply(context, forward_error(order));
+    } else {
+      refuse_request(context, order.error());
+    }
+    return AdmissionResult::kAdmitted;
+  }
   if (volume && comparisons_.is_range_locked(context)) {
     record_probe("write.waits_for_comparison");
     return AdmissionResult::kFlowMustWait;
@@ -168,6 +176,7 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context,
     audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
   exports_.record_write(request);
+  arbiter_.record_gateway_write(request);
 
   // 2. Append the record. It is sent to the partner at the end of this event loop iteration.
   Status status = append_write(header, **volume, request_payload);

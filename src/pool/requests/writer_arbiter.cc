@@ -22,7 +22,8 @@ WriterArbiter::WriterArbiter(PoolLocator pool, const PoolState& state, const Hos
       access_(state.get_access()),
       sessions_(sessions),
       writer_(writer),
-      logger_(logger.make_event_logger("writer")) {}
+      logger_(logger.make_event_logger("writer")),
+      last_inherited_client_id_(state.get_sessions().get_last_client_id()) {}
 
 Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_id) {
   const HostSessionTable& table = state_.get_sessions();
@@ -172,6 +173,60 @@ void WriterArbiter::record_peer_address(ClientId client_id, std::string_view pee
   }
   record.set_peer_address(std::string(peer_address));
   append_record(record);
+}
+
+Status WriterArbiter::check_gateway_write(const HostRequest& request) {
+  GatewayWriteHistory* history = find_gateway_history(request);
+  if (history == nullptr ||
+      !access_.get_writer_sessions().get_session(request.client_id).can_resume_writes) {
+    return {};
+  }
+  using enum GatewayWriteHistory::Decision;
+  const auto decision = history->check_write(describe_write(request), sessions_.get_session_time());
+  if (decision == kApply) return {};
+  if (decision == kRetry) {
+    return make_error(ErrorCode::kUnavailable,
+                      "an earlier write of another gateway waits for offset {}; resend the request",
+                      request.offset);
+  }
+  return make_error(ErrorCode::kWritesSuspended,
+                    "request {} of client {} may predate another gateway's write of its range; "
+                    "resume the session's writes and send it again",
+                    request.sequence_number, request.client_id);
+}
+
+void WriterArbiter::record_gateway_write(const HostRequest& request) {
+  if (GatewayWriteHistory* history = find_gateway_history(request)) {
+    history->record_write(describe_write(request), state_.get_sessions().get_last_client_id());
+  }
+}
+
+GatewayWriteHistory* WriterArbiter::find_gateway_history(const HostRequest& request) {
+  auto entry = gateway_histories_.find(request.volume_id);
+  const bool has_history = entry != gateway_histories_.end();
+  if (has_history && entry->second.has_session(request.client_id)) return &entry->second;
+  // The claim is not held while the volume is shared, nor until its first write afterwards.
+  if (!has_history && access_.get_claims().get_claim(request.volume_id).is_held) return nullptr;
+  const WriterIdentity& writer = access_.get_writer_identity(request.client_id);
+  if (!writer.is_gateway()) return nullptr;
+  if (!has_history) {
+    std::erase_if(gateway_histories_, [this](const auto& other) {
+      return state_.get_catalog().find_by_id(other.first) == nullptr;
+    });
+    entry = gateway_histories_.try_emplace(request.volume_id, last_inherited_client_id_).first;
+  }
+  GatewayWriteHistory& history = entry->second;
+  history.remove_sessions(
+      [this](ClientId client_id) { return !state_.get_sessions().check_session(client_id); });
+  history.add_session(request.client_id,
+                      derive_writer_id(fmt::format("{}:{}:{}", writer.machine_id, writer.boot_id,
+                                                   format_writer_name(writer))));
+  return &history;
+}
+
+GatewayWriteHistory::Write WriterArbiter::describe_write(const HostRequest& request) const {
+  const auto& session = access_.get_writer_sessions().get_session(request.client_id);
+  return {request.client_id, session.first_valid_sequence_number, request.offset, request.length};
 }
 
 Duration WriterArbiter::get_replacement_timeout() const {

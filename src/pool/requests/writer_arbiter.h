@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/logger.h"
+#include "pool/requests/gateway_write_history.h"
 #include "pool/requests/host_sessions.h"
 
 namespace pairstore {
@@ -28,7 +29,16 @@ class WriterArbiter {
   // session runs. Does nothing if the journal takes no record now.
   void record_peer_address(ClientId client_id, std::string_view peer_address);
 
+  // For a write that access control permits. See GatewayWriteHistory. Fails with kWritesSuspended,
+  // which must be journaled, or with kUnavailable, which must not.
+  Status check_gateway_write(const HostRequest& request);
+  // Requires that check_gateway_write() has just succeeded.
+  void record_gateway_write(const HostRequest& request);
+
  private:
+  // Returns null unless the request is that of a gateway, beside which others may have written.
+  GatewayWriteHistory* find_gateway_history(const HostRequest& request);
+  [[nodiscard]] GatewayWriteHistory::Write describe_write(const HostRequest& request) const;
   [[nodiscard]] Duration get_replacement_timeout() const;
   // Not earlier than the time at which this owner began to serve.
   [[nodiscard]] TimePoint find_last_activity(VolumeId volume_id, const WriterSession& successor,
@@ -51,6 +61,8 @@ class WriterArbiter {
   // When each moved volume with gateways or library clients was activated. They follow it later.
   std::map<VolumeId, TimePoint> activation_times_;
   std::map<std::pair<VolumeId, WriterIdentity>, TimePoint> refusal_event_times_;
+  ClientId last_inherited_client_id_;  // Later sessions were opened by this owner.
+  std::map<VolumeId, GatewayWriteHistory> gateway_histories_;
 };
 
 }  // namespace pairstore

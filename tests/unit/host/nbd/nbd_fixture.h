@@ -27,6 +27,7 @@ class ScriptedPoolClient final : public PoolClient {
   void zero(VolumeId, uint64_t, uint64_t, Callback<Status> on_complete) override {
     requests.push_back(std::move(on_complete));
   }
+  void cancel_requests(VolumeId) override { ++volume_cancellation_count; }
   void cancel_writes(const RequesterIdSet&) override { ++cancellation_count; }
   void add_resumption_handler(Callback<> handler) override {
     resumption_handlers.push_back(std::move(handler));
@@ -50,7 +51,10 @@ class ScriptedPoolClient final : public PoolClient {
   Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery) override {
     co_return proto::MoveQueryResult();
   }
-  Task<Status> close_session(Duration) override { co_return Status(); }
+  Task<Status> close_session(Duration) override {
+    ++closure_count;
+    co_return Status();
+  }
   [[nodiscard]] PoolClientStatistics get_statistics() const override { return {}; }
 
   std::deque<Callback<Status>> requests;
@@ -59,6 +63,8 @@ class ScriptedPoolClient final : public PoolClient {
   uint64_t writer_change_count = 0;
   size_t map_count = 0;
   size_t cancellation_count = 0;
+  size_t volume_cancellation_count = 0;
+  size_t closure_count = 0;
   std::vector<Callback<>> resumption_handlers;  // By export index.
   bool has_session = false;
 };

@@ -1,0 +1,1 @@
+pairstore_add_test(gateway pairstore_host_gateway)
