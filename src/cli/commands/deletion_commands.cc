@@ -17,20 +17,24 @@ struct DeletionArguments {
   bool ends_reservation = false;
 };
 
-// Returns the UUIDs of the deleted volumes that the arguments select, the last deletion last.
+// Returns the deletion IDs of the deleted volumes that the arguments select, the last deletion
+// last.
 Result<std::vector<std::string>> find_deleted_uuids(const ApiCaller& api,
                                                     const DeletionArguments& arguments) {
   if (Status status = validate_volume_name(arguments.name); !status) return forward_error(status);
   const Result<Json> listing =
       api.send_request("GET", "/v1/deleted-volumes", Json::object(), {{"volume", arguments.name}});
   if (!listing) return forward_error(listing);
+  const std::string selector = absl::AsciiStrToLower(arguments.uuid);
   std::vector<std::string> uuids;
   for (const Json& volume : listing->at("volumes")) {
-    const std::string uuid = volume["uuid"];
     if (volume["name"] != arguments.name) continue;
-    if (absl::AsciiStrToLower(arguments.uuid) == uuid) return std::vector{uuid};
-    if (arguments.uuid.empty()) uuids.push_back(uuid);
+    const std::string uuid = volume["uuid"];
+    const std::string deletion_id = volume.value("deletion_id", uuid);
+    if (selector.empty() || selector == uuid || selector == deletion_id)
+      uuids.push_back(deletion_id);
   }
+  if (!selector.empty() && !uuids.empty()) return uuids;
   if (const Json& errors = listing->at("errors"); !errors.empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "cannot list every deleted volume '{}': {}; --uuid selects one that "
@@ -64,10 +68,10 @@ Status undelete_volume(const ApiCaller& api, const DeletionArguments& arguments)
     response.error().message += " with --as";
   }
   if (response && uuids->size() > 1) {
-    print_notice(
-        fmt::format("this is the last of {} deleted volumes named '{}'; --uuid selects "
-                    "another",
-                    uuids->size(), arguments.name));
+    print_notice(fmt::format(
+        "this is the last of {} deleted volumes named '{}'; --uuid selects "
+        "another: {}",
+        uuids->size(), arguments.name, fmt::join(uuids->begin(), uuids->end() - 1, " ")));
   }
   return check_response(response);
 }

@@ -30,9 +30,8 @@ std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope
 std::vector<GroupKey> list_group_keys(const proto::VolumeInfo& info, GroupScope scope) {
   std::vector<GroupKey> keys;
   const bool is_deleted = info.protection().has_deletion();
-  if (scope == GroupScope::kRecorded && is_deleted) return keys;
   // A volume can be undeleted under its name only in the pool of that name's snapshots.
-  if (scope == GroupScope::kRecordedOrPossible) {
+  if (scope == GroupScope::kRecordedOrPossible || is_deleted || is_snapshot_name(info.name())) {
     keys.emplace_back(is_deleted ? info.protection().deletion().item().name()
                                  : split_snapshot_name(info.name()).first);
   }

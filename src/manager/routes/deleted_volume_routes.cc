@@ -1,9 +1,12 @@
-// A deleted volume is addressed by its UUID, because several can have had one name.
+// A deleted volume is addressed by its deletion ID or its UUID, because several can have had one
+// name.
 #include "manager/catalog/request_digests.h"
 #include "manager/catalog/request_records.h"
 #include "manager/routes/protection_queries.h"
+#include "manager/routes/uuid_conflicts.h"
 #include "manager/routes/volume_description.h"
 #include "protocol/protection_rules.h"
+#include "protocol/volume_identity.h"
 
 namespace pairstore {
 namespace {
@@ -38,6 +41,19 @@ Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& req
   return make_json_response({{"errors", selection->describe_errors()}, {"volumes", volumes}});
 }
 
+// Returns what selects the volume in its pool. A UUID selects the first that has it, at any feature
+// level.
+Result<std::string> choose_undeletion_key(Manager& manager, const LocatedVolume& volume,
+                                          Duration timeout) {
+  const auto namesakes = manager.pools.query_pool(
+      volume.pool, std::string(kDeletedVolumeSelector) + format_volume_uuid(volume.info.identity()),
+      timeout);
+  if (!namesakes) return forward_error(namesakes);
+  const bool is_first =
+      !namesakes->volumes().empty() && namesakes->volumes(0).id() == volume.info.id();
+  return is_first ? volume.info.identity().uuid() : get_deletion_id(volume.info).to_bytes();
+}
+
 Result<PoolLocator> choose_undeletion_pool(Manager& manager, const Uuid& uuid, Duration timeout,
                                            const Membership& membership,
                                            const std::optional<LocatedFamily>& snapshots) {
@@ -50,6 +66,9 @@ Result<PoolLocator> choose_undeletion_pool(Manager& manager, const Uuid& uuid, D
                       "the deleted volume is on {0}, which is draining; run `pairstore pair add "
                       "{0}` first",
                       pair_name);
+  }
+  if (Status status = check_uuid_is_free(manager, *volume, timeout); !status) {
+    return forward_error(status);
   }
   if (!snapshots || snapshots->pool.get_pool().name == pool_name) return volume->pool;
   return make_error(ErrorCode::kAlreadyExists,
@@ -69,7 +88,14 @@ Result<ApiResponse> undelete_volume(Manager& manager, const ApiRequest& request)
   if (status) status = validate_volume_name(change.name);
   const Result<Uuid> uuid = status ? parse_uuid_parameter(request) : forward_error(status);
   if (!uuid) return forward_error(uuid);
-  undeletion.set_uuid(uuid->to_bytes());
+  const Result<bool> is_applied = is_request_applied(manager, request);
+  if (!is_applied) return forward_error(is_applied);
+  if (*is_applied) return respond_with_volume(manager, change.name, request.timeout);
+  const Result<LocatedVolume> volume = fetch_deleted_volume(manager, *uuid, request.timeout);
+  const Result<std::string> key =
+      volume ? choose_undeletion_key(manager, *volume, request.timeout) : forward_error(volume);
+  if (!key) return forward_error(key);
+  undeletion.set_uuid(*key);
   change.choose_pool =
       std::bind_front(choose_undeletion_pool, std::ref(manager), *uuid, request.timeout);
   status = manager.changes.execute_change(change, request.id, request.timeout);

@@ -1,6 +1,7 @@
 // Volume groups and schedules. Their pool stores them with their volumes, and runs the schedules.
 #include <ctime>
 
+#include "manager/catalog/request_digests.h"
 #include "manager/routes/protection_queries.h"
 #include "protocol/protection_rules.h"
 
@@ -103,12 +104,16 @@ Status change_set(Manager& manager, const ApiRequest& request,
 Status check_name_is_unused(Manager& manager, std::string_view kind, const std::string& name,
                             Duration timeout) {
   const Result<Members> members = fetch_members(manager, kind, name, timeout);
-  if (!members) {
-    return members.error().code == ErrorCode::kNotFound ? Status() : forward_error(members);
+  if (members) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} '{}' already exists in pool {}; choose another name", kind, name,
+                      members->front().pool.get_pool().name);
   }
-  return make_error(ErrorCode::kAlreadyExists,
-                    "{} '{}' already exists in pool {}; choose another name", kind, name,
-                    members->front().pool.get_pool().name);
+  if (members.error().code != ErrorCode::kNotFound) return forward_error(members);
+  const Result<Members> deleted = fetch_deleted_members(manager, kind, name, timeout);
+  if (!deleted) return forward_error(deleted);
+  if (deleted->empty()) return {};
+  return make_retained_set_error(kind, name, deleted->front().info.name());
 }
 
 Status create_group(Manager& manager, const ApiRequest& request) {
@@ -143,6 +148,20 @@ Status change_members(Manager& manager, const ApiRequest& request) {
   return change_set(manager, request, volume_names, command);
 }
 
+// For a group or schedule that has only deleted volumes. Those have no name that an intent could
+// lock.
+Status delete_retained_set(Manager& manager, const ApiRequest& request, std::string_view kind,
+                           const proto::ProtectionCommand& deletion) {
+  const std::string& name = request.parameters.at("name");
+  const Result<Members> members = fetch_deleted_members(manager, kind, name, request.timeout);
+  if (!members) return forward_error(members);
+  if (members->empty()) return make_missing_set_error(kind, name);
+  proto::Command command;
+  *command.mutable_protection() = deletion;
+  if (!request.id.empty()) command.set_request_digest(make_request_digest(request.id + "/set"));
+  return manager.pools.execute_command(members->front().pool, command, request.timeout);
+}
+
 // Concurrent creations can give two pools one name. A deletion then removes one of them.
 Status delete_set(Manager& manager, const ApiRequest& request, std::string_view kind,
                   const proto::ProtectionCommand& command) {
@@ -150,8 +169,9 @@ Status delete_set(Manager& manager, const ApiRequest& request, std::string_view 
   const auto members =
       status ? fetch_members(manager, kind, request.parameters.at("name"), request.timeout)
              : forward_error(status);
-  if (!members) return forward_error(members);
-  return change_set(manager, request, {members->front().info.name()}, command);
+  if (members) return change_set(manager, request, {members->front().info.name()}, command);
+  if (members.error().code != ErrorCode::kNotFound) return forward_error(members);
+  return delete_retained_set(manager, request, kind, command);
 }
 
 Status delete_group(Manager& manager, const ApiRequest& request) {

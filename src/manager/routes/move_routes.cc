@@ -135,12 +135,12 @@ Result<ApiResponse> make_move_response(Manager& manager, const Result<LocatedMov
 
 // The pool itself refuses the name of a deleted volume that it lacks.
 Result<PoolLocator> locate_source(Manager& manager, std::vector<std::string> names,
-                                  Duration timeout) {
+                                  const std::string& pair_name, Duration timeout) {
   const std::optional<Uuid> uuid = names.empty() ? std::nullopt : parse_transit_name(names.front());
   std::erase_if(names,
                 [](const std::string& name) { return parse_transit_name(name).has_value(); });
   if (!names.empty() || !uuid) return locate_common_pool(manager, names, timeout);
-  const Result<LocatedVolume> deleted = fetch_deleted_volume(manager, *uuid, timeout);
+  const Result<LocatedVolume> deleted = fetch_deleted_volume(manager, *uuid, timeout, pair_name);
   return deleted ? Result<PoolLocator>(deleted->pool) : forward_error(deleted);
 }
 
@@ -195,10 +195,43 @@ Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move
       volume == nullptr ? 0 : volume->size_bytes());
 }
 
+// Adds the deleted volumes that would otherwise lose their group, schedules or snapshots, and the
+// snapshots of those.
+Status extend_to_deleted_volumes(Manager& manager, Duration timeout, MoveRequest& move) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  // A drain names them itself.
+  if (membership->get_state(move.source.get_pair().name) == PairState::kDraining) return {};
+  const auto deleted =
+      manager.pools.query_pool(move.source, std::string(kDeletedVolumeSelector), timeout);
+  if (!deleted) return forward_error(deleted);
+  if (deleted->volumes().empty()) return {};
+  const auto contents = query_movable_contents(manager, move.source, timeout);
+  if (!contents) return forward_error(contents);
+  const NameSet requested_names(move.volume_names.begin(), move.volume_names.end());
+  const NameSet related_names =
+      add_group_members(*contents, requested_names, GroupScope::kRecorded);
+  NameSet added_names;
+  NameSet snapshot_only_names;
+  for (const proto::VolumeInfo& info : contents->volumes()) {
+    if (is_snapshot_name(info.name()))
+      snapshot_only_names.insert(split_snapshot_name(info.name()).first);
+  }
+  for (const proto::VolumeInfo& info : contents->volumes()) snapshot_only_names.erase(info.name());
+  for (const proto::VolumeInfo& info : contents->volumes()) {
+    if (!info.protection().has_deletion() || !related_names.contains(info.name())) continue;
+    added_names.insert(info.name());
+    const std::string& former_name = info.protection().deletion().item().name();
+    if (snapshot_only_names.contains(former_name)) added_names.insert(former_name);
+  }
+  std::ranges::set_difference(added_names, requested_names, std::back_inserter(move.volume_names));
+  return {};
+}
+
 // Adds the volumes that the request's member "with_group" selects.
 Status extend_to_groups(Manager& manager, const std::string& scope_name, Duration timeout,
                         MoveRequest& move) {
-  if (scope_name.empty()) return {};
+  if (scope_name.empty()) return extend_to_deleted_volumes(manager, timeout, move);
   if (scope_name != "recorded" && scope_name != "possible") {
     return make_error(ErrorCode::kInvalidArgument,
                       "with_group is '{}'; use 'recorded' or 'possible'", scope_name);
@@ -230,7 +263,8 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
     if (earlier || earlier.error().code != ErrorCode::kNotFound)
       return make_move_response(manager, earlier);
   }
-  const auto source = locate_source(manager, parameters.volume_names, request.timeout);
+  const auto source =
+      locate_source(manager, parameters.volume_names, source_pair_name, request.timeout);
   if (!source) return forward_error(source);
   if (!source_pair_name.empty() && source->get_pair().name != source_pair_name) {
     return make_error(ErrorCode::kFailedPrecondition,

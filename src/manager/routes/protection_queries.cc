@@ -1,5 +1,9 @@
 #include "manager/routes/protection_queries.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "protocol/move_rules.h"
 #include "protocol/protection_rules.h"
 
@@ -19,6 +23,40 @@ Result<bool> has_move_in_cutover(Manager& manager, Duration timeout) {
   return std::ranges::any_of(listings, [](const auto& listing) {
     return listing && std::ranges::any_of(listing->exports(), is_in_cutover);
   });
+}
+
+std::string_view get_set_selector(std::string_view kind) {
+  return kind == "group" ? kGroupSelector : kScheduleSelector;
+}
+
+// Fails with kNotFound only if every pool has answered.
+Result<LocatedVolume> select_deleted_volume(Manager& manager, const Uuid& key,
+                                            const std::string& selector,
+                                            const std::string& preferred_pair_name,
+                                            Duration timeout) {
+  Result<Selection> selection = select_volumes(manager, kDeletedVolumeSelector, selector, timeout);
+  if (!selection) return forward_error(selection);
+  std::erase_if(selection->volumes, [&key](const LocatedVolume& volume) {
+    return volume.info.identity().uuid() != key.to_bytes() && get_deletion_id(volume.info) != key;
+  });
+  if (selection->volumes.empty()) {
+    if (selection->errors.empty()) return make_missing_deletion_error(key.to_text());
+    return std::unexpected(selection->errors.front());
+  }
+  const auto is_elsewhere = [&preferred_pair_name](const LocatedVolume& volume) {
+    return volume.pool.get_pair().name != preferred_pair_name;
+  };
+  if (!std::ranges::all_of(selection->volumes, is_elsewhere)) {
+    std::erase_if(selection->volumes, is_elsewhere);
+  }
+  std::set<std::string> ids;  // The answers of two pools can both have a volume that has moved.
+  for (const LocatedVolume& volume : selection->volumes) {
+    ids.insert(get_deletion_id(volume.info).to_text());
+  }
+  if (ids.size() == 1) return std::move(selection->volumes.front());
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} deleted volumes have the UUID {}; select one by its deletion ID: {}",
+                    ids.size(), key.to_text(), fmt::join(ids, " "));
 }
 
 }  // namespace
@@ -50,27 +88,35 @@ Result<Selection> select_volumes(Manager& manager, std::string_view prefix, cons
   return selection;
 }
 
-Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout) {
-  // Bounds the delay that an unrelated offline pool adds.
-  constexpr Duration kFirstSearchTimeout = std::chrono::seconds(1);
-  Result<LocatedVolume> volume = make_missing_deletion_error(uuid.to_text());
-  for (const Duration attempt_timeout : {std::min(kFirstSearchTimeout, timeout), timeout}) {
-    const auto selection =
-        select_volumes(manager, kDeletedVolumeSelector, uuid.to_text(), attempt_timeout);
-    if (!selection) return forward_error(selection);
-    for (const LocatedVolume& candidate : selection->volumes) {
-      if (candidate.info.identity().uuid() == uuid.to_bytes()) return candidate;
-    }
-    if (selection->errors.empty()) return make_missing_deletion_error(uuid.to_text());
-    volume = std::unexpected(selection->errors.front());
-  }
-  return volume;
+Uuid get_deletion_id(const proto::VolumeInfo& deleted) {
+  return derive_deletion_id(deleted.identity().uuid(), deleted.protection().deletion());
+}
+
+Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& key, Duration timeout,
+                                           const std::string& preferred_pair_name) {
+  Result<LocatedVolume> volume = select_deleted_volume(
+      manager, key, key.to_text(), preferred_pair_name, std::min(kFirstLookupTimeout, timeout));
+  if (volume || volume.error().code == ErrorCode::kFailedPrecondition) return volume;
+  // A pool of release 0.2.0 selects nothing by a deletion ID.
+  return select_deleted_volume(manager, key, "", preferred_pair_name, timeout);
+}
+
+Result<std::vector<LocatedVolume>> fetch_deleted_members(Manager& manager, std::string_view kind,
+                                                         const std::string& name,
+                                                         Duration timeout) {
+  Result<Selection> selection = select_volumes(manager, kDeletedVolumeSelector,
+                                               std::string(get_set_selector(kind)) + name, timeout);
+  if (!selection) return forward_error(selection);
+  if (!selection->volumes.empty() || selection->errors.empty())
+    return std::move(selection->volumes);
+  return make_error(selection->errors.front().code, "cannot look up {} '{}': {}", kind, name,
+                    selection->errors.front().message);
 }
 
 Result<std::vector<LocatedVolume>> fetch_members(Manager& manager, std::string_view kind,
                                                  const std::string& name, Duration timeout) {
   if (const Status status = validate_volume_name(name, kind); !status) return forward_error(status);
-  const std::string_view prefix = kind == "group" ? kGroupSelector : kScheduleSelector;
+  const std::string_view prefix = get_set_selector(kind);
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   // A cutover can end between the answers of two pools, so absence takes a second lookup.
   for (bool is_final = false;;) {

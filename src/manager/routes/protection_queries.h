@@ -16,7 +16,15 @@ struct Selection {
 Result<Selection> select_volumes(Manager& manager, std::string_view prefix, const std::string& name,
                                  Duration timeout);
 
-Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& uuid, Duration timeout);
+Uuid get_deletion_id(const proto::VolumeInfo& deleted);
+// key is a deletion ID, or a UUID that only one deleted volume has. If several have it, one in the
+// preferred pair counts.
+Result<LocatedVolume> fetch_deleted_volume(Manager& manager, const Uuid& key, Duration timeout,
+                                           const std::string& preferred_pair_name = "");
+// Returns the deleted volumes of a group or a schedule. Fails unless it finds one, or every pool
+// answers.
+Result<std::vector<LocatedVolume>> fetch_deleted_members(Manager& manager, std::string_view kind,
+                                                         const std::string& name, Duration timeout);
 
 // Returns the volumes of a group or a schedule, by name, after any cutover that hides them. kind is
 // "group" or "schedule". Fails with kNotFound only if every pool has answered.

@@ -1,5 +1,6 @@
 // Replications. Their pools store them, and the source pool's owner sends the updates.
 #include "manager/routes/replication_queries.h"
+#include "manager/routes/uuid_conflicts.h"
 
 namespace pairstore {
 namespace {
@@ -105,6 +106,9 @@ Status create_replication(Manager& manager, const ApiRequest& request) {
   const auto volume_names =
       resolve_volume_names(manager, listed_names, group_name, request.timeout);
   if (!volume_names) return forward_error(volume_names);
+  status = check_remote_uuids(manager, command.name(), creation.remote_name(), *volume_names,
+                              request.timeout);
+  if (!status) return status;
   creation.mutable_volume_names()->Add(volume_names->begin(), volume_names->end());
   return send_replication_command(manager, request, *volume_names, command);
 }
@@ -127,6 +131,12 @@ Status change_replicated_volumes(Manager& manager, const ApiRequest& request) {
   if (names.empty()) return make_error(ErrorCode::kInvalidArgument, "no volume is given");
   ReplicationCommand command;
   std::invoke(kGetNames, command)->mutable_volume_names()->Add(names.begin(), names.end());
+  if (command.has_add_volumes()) {
+    const proto::ReplicationMembership& membership = replication->state.membership();
+    Status status = check_remote_uuids(manager, membership.name(), membership.remote_name(), names,
+                                       request.timeout);
+    if (!status) return status;
+  }
   return change_replication(manager, request, *replication, command, names);
 }
 

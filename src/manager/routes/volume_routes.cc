@@ -124,10 +124,11 @@ Status check_refresh_source(Manager& manager, const std::string& name,
   const auto source = clone ? fetch_volume(manager, source_name, timeout) : forward_error(clone);
   if (!source) return forward_error(source);
   const proto::CloneSource& current = clone->info.protection().clone_source();
-  if (!is_refresh_source(current, source_name, source->info.protection().origin_uuid())) {
-    return make_refresh_error(name, current, source_name);
-  }
-  return {};
+  proto::CloneSource next;
+  next.set_name(source_name);
+  next.set_origin_uuid(source->info.protection().origin_uuid());
+  if (is_refresh_source(current, next)) return {};
+  return make_refresh_error(name, current, source_name);
 }
 
 Result<ApiResponse> refresh_clone(Manager& manager, const ApiRequest& request) {

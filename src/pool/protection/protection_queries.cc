@@ -76,8 +76,15 @@ bool fill_protection_page(const VolumeCatalog& catalog, const proto::Query& quer
   if (const auto key = match_selector(query, kDeletedVolumeSelector)) {
     const std::string uuid = Uuid::from_text(*key).value_or(Uuid()).to_bytes();
     const auto is_selected = [&](const Volume& volume) {
-      return key->empty() || volume.uuid() == uuid ||
-             volume.protection().deletion().item().name() == *key;
+      const proto::VolumeProtection& protection = volume.protection();
+      if (key->starts_with(kGroupSelector)) {
+        return is_set_member(protection, "group", key->substr(kGroupSelector.size()));
+      }
+      if (key->starts_with(kScheduleSelector)) {
+        return is_set_member(protection, "schedule", key->substr(kScheduleSelector.size()));
+      }
+      return key->empty() || volume.uuid() == uuid || protection.deletion().item().name() == *key ||
+             derive_deletion_id(volume.uuid(), protection.deletion()).to_bytes() == uuid;
     };
     fill_id_page(catalog, query, index.get_deleted_ids(), is_selected, add_volume, result);
     return true;

@@ -1,6 +1,7 @@
 #include "pool/protection/protection_service.h"
 
 #include "config/units.h"
+#include "pool/protection/catalog_admission.h"
 
 namespace pairstore {
 namespace {
@@ -62,8 +63,21 @@ Status ProtectionService::check_command(const proto::Command& command) const {
     return make_error(ErrorCode::kInvalidArgument,
                       "only the pool's owner sets scheduled_run and retention_milliseconds");
   }
+  // The repetition of a command succeeds without effect.
+  if (command.request_digest() != 0 &&
+      pool_.state.get_applied_requests().contains_digest(command.request_digest())) {
+    return {};
+  }
+  if (Status status = check_catalog_command(pool_.state, command); !status) return status;
   if (command.has_restore_snapshot()) return catalog_.check_origins(command.restore_snapshot());
   const proto::ProtectionCommand& protection = command.protection();
+  if (const Volume* volume = catalog_.find_undeleted_volume(command);
+      volume != nullptr && volume->uuid() != protection.undelete_volume().uuid() &&
+      !pool_.writer.has_feature(Feature::kStrictCatalog)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "an earlier deleted volume has the same UUID; purge that, or upgrade both "
+                      "controllers of the pool");
+  }
   if (protection.has_lock_snapshots() && protection.lock_snapshots().lock_seconds() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "a lock needs a duration of at least 1s");
   }
@@ -82,6 +96,9 @@ Status ProtectionService::check_lock_duration(uint64_t lock_seconds) const {
 }
 
 void ProtectionService::stamp_command(proto::JournalCommand& command) const {
+  if (!catalog_.is_strict() && pool_.writer.has_feature(Feature::kStrictCatalog)) {
+    command.set_begins_strict_catalog(true);
+  }
   if (!pool_.writer.has_feature(Feature::kProtection) || !needs_pool_time(pool_.state, command)) {
     return;
   }
@@ -125,6 +142,9 @@ Result<AdmissionResult> ProtectionService::try_execute_command(FlowId flow_id,
            pool_.writer.has_generation_for(host_command);
   };
   if (!can_append()) return AdmissionResult::kFlowMustWait;
+  if (const Status status = check_catalog_command(pool_.state, host_command); !status) {
+    return forward_error(status);
+  }
   Result<AdmissionResult> admission = pool_.space.try_admit_command(flow_id, host_command);
   if (admission != AdmissionResult::kAdmitted) return admission;
   if (!try_purge_for_entries(host_command) || !can_append()) return AdmissionResult::kFlowMustWait;

@@ -82,8 +82,15 @@ Status ProtectionTable::undelete_volume(const proto::ProtectionCommand::Undelete
   // The lost records may have undeleted and written it.
   const bool follows_data_loss =
       deletion.follows_data_loss() || deletion.data_generation() != catalog_.get_data_generation();
+  const auto replication = sets_.find_group_replication(*deleted);
+  if (catalog_.is_strict() && !replication) return forward_error(replication);
   if (Status status = catalog_.undelete_volume(volume_id, command, follows_data_loss); !status) {
     return status;
+  }
+  if (catalog_.is_strict() && *replication) {
+    catalog_.update_protection(volume_id, [&replication](proto::VolumeProtection& protection) {
+      *protection.mutable_replication() = **replication;
+    });
   }
   proto::VolumeAccess access = get_current_access(access_.get_hosts(), deletion.item());
   for (auto& mapping : *access.mutable_mappings()) {

@@ -30,6 +30,34 @@ bool is_run_due(const proto::SnapshotSchedule& schedule, int64_t unix_seconds) {
          schedule.last_period_start() > unix_seconds + kMaxClockSkewSeconds;
 }
 
+// What the snapshots that already have a run's name provide. They have arrived with a move, or are
+// from an earlier schedule of that name, which may have had other volumes or no lock.
+enum class EarlierRun : uint8_t { kNone, kIncomplete, kComplete };
+
+EarlierRun find_earlier_run(const VolumeCatalog& catalog, const proto::SnapshotSchedule& schedule,
+                            const proto::Command::SnapshotSet& run) {
+  const Volume* first = nullptr;
+  bool is_complete = true;
+  for (const std::string& name : run.volume_names()) {
+    const Volume* snapshot = catalog.find_by_name(make_snapshot_name(name, run.name()));
+    if (snapshot == nullptr || snapshot->protection().run_number() == 0) {
+      is_complete = false;
+      continue;
+    }
+    const bool is_same_point =
+        first == nullptr || (snapshot->snapshot_group_size() > 1 &&
+                             snapshot->snapshot_group_id() == first->snapshot_group_id());
+    const bool lacks_lock = schedule.lock_seconds() > 0 && schedule.last_period_start() == 0 &&
+                            !snapshot->protection().has_lock_end();
+    if (!is_same_point || lacks_lock || !is_snapshot_of(*snapshot, *catalog.find_by_name(name))) {
+      is_complete = false;
+    }
+    if (first == nullptr) first = snapshot;
+  }
+  if (first == nullptr) return EarlierRun::kNone;
+  return is_complete ? EarlierRun::kComplete : EarlierRun::kIncomplete;
+}
+
 }  // namespace
 
 ScheduleRunner::ScheduleRunner(Clock& clock, const PoolState& state, Execute execute, Logger logger)
@@ -103,6 +131,7 @@ Task<> ScheduleRunner::serve_schedule(std::string name) {
     if (result == AdmissionResult::kAdmitted) {
       progress = {};
     } else if (!result) {
+      progress.needs_pruning = true;  // Snapshots whose locks have ended may be the obstacle.
       progress.retry_time = clock_.get_time() + std::min(interval, kFailedRunRetryDelay);
       if (std::exchange(progress.obstacle, result.error().message).empty()) {
         logger_.log_error("schedule {} cannot take its snapshots: {}", name, progress.obstacle);
@@ -151,15 +180,20 @@ Task<Result<AdmissionResult>> ScheduleRunner::take_snapshots(proto::SnapshotSche
   snapshots.set_unix_time(get_unix_seconds());
   snapshots.set_lock_seconds(schedule.lock_seconds());
   *snapshots.mutable_scheduled_run() = run;
-  bool has_run = false;
   for (const VolumeId volume_id : volume_ids) {
-    const std::string& volume_name = catalog_.find_by_id(volume_id)->name();
-    snapshots.add_volume_names(volume_name);
-    const Volume* namesake =
-        catalog_.find_by_name(make_snapshot_name(volume_name, snapshots.name()));
-    has_run |= namesake != nullptr && namesake->protection().run_number() != 0;
+    snapshots.add_volume_names(catalog_.find_by_id(volume_id)->name());
   }
-  if (has_run) *command.mutable_completed_run() = run;
+  const EarlierRun earlier_run = find_earlier_run(catalog_, schedule, snapshots);
+  if (earlier_run == EarlierRun::kComplete) {
+    *command.mutable_completed_run() = run;
+  } else if (earlier_run == EarlierRun::kIncomplete) {
+    const int64_t period_end = period_start + static_cast<int64_t>(schedule.interval_seconds());
+    snapshots.set_name(make_scheduled_snapshot_name(
+        schedule.name(), std::clamp(snapshots.unix_time(), period_start, period_end - 1)));
+    if (find_earlier_run(catalog_, schedule, snapshots) != EarlierRun::kNone) {
+      co_return AdmissionResult::kFlowMustWait;  // The next second gives another name.
+    }
+  }
   const Result<AdmissionResult> result = execute_({*volume_ids.begin(), 0}, std::move(command));
 
   const int64_t missed_count =
@@ -235,14 +269,17 @@ std::optional<proto::SnapshotSchedule> ScheduleRunner::read_schedule(
   const auto& schedules = catalog_.get_protection_index().get_schedules();
   const auto members = schedules.find(name);
   if (members == schedules.end()) return std::nullopt;
-  const proto::SnapshotSchedule* latest = nullptr;
+  std::optional<proto::SnapshotSchedule> merged;
   for (const VolumeId volume_id : members->second) {
     const auto* schedule = find_schedule(catalog_.find_by_id(volume_id)->protection(), name);
-    if (latest == nullptr || schedule->last_period_start() > latest->last_period_start()) {
-      latest = schedule;
-    }
+    if (!merged) merged = *schedule;
+    // The copies differ if a move of release 0.2.0 has merged two schedules.
+    merged->set_keep_count(std::max(merged->keep_count(), schedule->keep_count()));
+    merged->set_lock_seconds(std::max(merged->lock_seconds(), schedule->lock_seconds()));
+    merged->set_last_period_start(
+        std::max(merged->last_period_start(), schedule->last_period_start()));
   }
-  return latest == nullptr ? std::nullopt : std::optional(*latest);
+  return merged;
 }
 
 bool ScheduleRunner::is_retained(const Volume& snapshot) const {

@@ -42,7 +42,7 @@ class ScheduleRunner {
                                                int64_t period_start);
   Task<Result<AdmissionResult>> prune_snapshots(proto::SnapshotSchedule schedule);
   Task<SnapshotsByVolume> list_snapshots(std::string schedule_name);
-  // Has the latest last_period_start of its volumes.
+  // Has the highest last_period_start, keep_count and lock_seconds of its volumes.
   [[nodiscard]] std::optional<proto::SnapshotSchedule> read_schedule(const std::string& name) const;
   // True if the snapshot is locked, or mapped to a host, which may be copying it.
   [[nodiscard]] bool is_retained(const Volume& snapshot) const;

@@ -99,7 +99,8 @@ bool VolumePurger::try_purge_for_entries(const proto::Command& command) {
     --entry_count;
     volume_ids.push_back(id);
   }
-  return volume_ids.empty() ||
+  // The command fails if a lineage remains too large, so a purge would be in vain.
+  return volume_ids.empty() || !lineage_sizes.empty() ||
          try_purge_early(std::move(volume_ids), "has its limit of volumes and snapshots");
 }
 

@@ -26,7 +26,106 @@ std::unexpected<Error> make_existing_set_error(std::string_view kind, const std:
                     name);
 }
 
+const std::string& get_member_name(const VolumeCatalog& catalog, VolumeId volume_id) {
+  const Volume& volume = *catalog.find_by_id(volume_id);
+  return volume.protection().has_deletion() ? volume.protection().deletion().item().name()
+                                            : volume.name();
+}
+
+// added_name is of one more member, unless it is empty.
+Status check_set_size(const VolumeCatalog& catalog, const VolumeIdSet& volume_ids,
+                      const std::string& added_name = "") {
+  size_t name_bytes = added_name.empty() ? 0 : added_name.size() + 2;
+  for (const VolumeId volume_id : volume_ids) {
+    name_bytes += catalog.find_by_id(volume_id)->name().size() + 2;
+  }
+  if (name_bytes <= kMaxGroupNameBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the names of {} volumes take {} bytes, and the limit is {}; use fewer volumes",
+                    volume_ids.size() + (added_name.empty() ? 0 : 1), name_bytes,
+                    kMaxGroupNameBytes);
+}
+
+Status check_schedule_count(const VolumeCatalog& catalog, const VolumeIdSet& volume_ids,
+                            size_t added_count) {
+  for (const VolumeId volume_id : volume_ids) {
+    const proto::VolumeProtection& protection = catalog.find_by_id(volume_id)->protection();
+    if (protection.schedules_size() + added_count <= kMaxSchedulesPerVolume) continue;
+    return make_error(ErrorCode::kLimitExceeded,
+                      "{}volume '{}' would exceed its limit of {} schedules; delete one",
+                      protection.has_deletion() ? "the deleted " : "",
+                      get_member_name(catalog, volume_id), kMaxSchedulesPerVolume);
+  }
+  return {};
+}
+
+// Calls check for the group and each schedule of a volume, with its members in the catalog that are
+// in service, and those that are deleted.
+Status check_each_set(const VolumeCatalog& catalog, const VolumeProtection& protection,
+                      absl::FunctionRef<Status(std::string_view kind, const std::string& name,
+                                               VolumeIdSet, const VolumeIdSet&)>
+                          check) {
+  const ProtectionIndex& index = catalog.get_protection_index();
+  Status status;
+  if (const std::string& name = protection.group_name(); !name.empty()) {
+    status = check("group", name, get_members(index.get_groups(), name),
+                   get_members(index.get_deleted_groups(), name));
+  }
+  for (const SnapshotSchedule& schedule : protection.schedules()) {
+    if (!status) break;
+    status = check("schedule", schedule.name(), get_members(index.get_schedules(), schedule.name()),
+                   get_members(index.get_deleted_schedules(), schedule.name()));
+  }
+  return status;
+}
+
 }  // namespace
+
+Status check_member_name(const VolumeCatalog& catalog, const Volume& volume,
+                         const std::string& name) {
+  if (name.size() <= volume.name().size()) return {};
+  const auto check_size = [&](std::string_view kind, const std::string& set_name,
+                              VolumeIdSet volume_ids, const VolumeIdSet&) -> Status {
+    volume_ids.erase(volume.id());
+    const Status status = check_set_size(catalog, volume_ids, name);
+    if (status) return {};
+    return make_error(status.error().code, "{} '{}' has no room for the name '{}': {}", kind,
+                      set_name, name, status.error().message);
+  };
+  return check_each_set(catalog, volume.protection(), check_size);
+}
+
+Status check_arriving_sets(const VolumeCatalog& catalog, const std::string& volume_name,
+                           const VolumeProtection& protection) {
+  const auto check_name = [&](std::string_view kind, const std::string& name,
+                              VolumeIdSet volume_ids, const VolumeIdSet& deleted_ids) -> Status {
+    volume_ids.insert(deleted_ids.begin(), deleted_ids.end());
+    if (volume_ids.empty()) return {};
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{0}' is in {1} '{2}', and the destination has another {1} of that "
+                      "name, with volume '{3}'; delete one of them",
+                      volume_name, kind, name, get_member_name(catalog, *volume_ids.begin()));
+  };
+  return check_each_set(catalog, protection, check_name);
+}
+
+Status check_deleted_members(const VolumeCatalog& catalog,
+                             const proto::ProtectionCommand& command) {
+  const ProtectionIndex& index = catalog.get_protection_index();
+  const SnapshotSchedule& schedule = command.create_schedule().schedule();
+  VolumeProtection new_sets;
+  new_sets.set_group_name(command.create_group().name());
+  if (command.has_create_schedule()) *new_sets.add_schedules() = schedule;
+  const auto check_name = [&](std::string_view kind, const std::string& name,
+                              const VolumeIdSet& volume_ids,
+                              const VolumeIdSet& deleted_ids) -> Status {
+    if (!volume_ids.empty() || deleted_ids.empty()) return {};
+    return make_retained_set_error(kind, name, get_member_name(catalog, *deleted_ids.begin()));
+  };
+  if (Status status = check_each_set(catalog, new_sets, check_name); !status) return status;
+  return check_schedule_count(catalog,
+                              get_members(index.get_deleted_groups(), schedule.group_name()), 1);
+}
 
 VolumeIdSet get_members(const ProtectionIndex::MembersByName& sets, const std::string& name) {
   const auto entry = sets.find(name);
@@ -51,8 +150,9 @@ Status VolumeSets::apply_command(const proto::ProtectionCommand& command) {
       return remove_from_group(command.remove_from_group());
     case Command::kDeleteGroupName: {
       const std::string& name = command.delete_group_name();
-      if (!groups.contains(name)) return make_missing_set_error("group", name);
-      const Volume& member = *catalog_.find_by_id(*groups.at(name).begin());
+      const VolumeIdSet member_ids = list_all_members(groups, index_.get_deleted_groups(), name);
+      if (member_ids.empty()) return make_missing_set_error("group", name);
+      const Volume& member = *catalog_.find_by_id(*member_ids.begin());
       for (const SnapshotSchedule& schedule : member.protection().schedules()) {
         if (schedule.group_name().empty()) continue;
         return make_error(ErrorCode::kFailedPrecondition,
@@ -66,7 +166,9 @@ Status VolumeSets::apply_command(const proto::ProtectionCommand& command) {
     case Command::kCreateSchedule:
       return create_schedule(command.create_schedule());
     case Command::kDeleteScheduleName:
-      if (!index_.get_schedules().contains(command.delete_schedule_name())) {
+      if (list_all_members(index_.get_schedules(), index_.get_deleted_schedules(),
+                           command.delete_schedule_name())
+              .empty()) {
         return make_missing_set_error("schedule", command.delete_schedule_name());
       }
       dissolve_schedule(command.delete_schedule_name());
@@ -173,8 +275,9 @@ Status VolumeSets::add_to_group(const Members& members) {
                       "{0}' first",
                       volume.name(), volume.protection().group_name());
   }
-  if (Status status = check_set_size(all_ids); !status) return status;
-  if (Status status = check_schedule_count(*new_ids, schedules.size()); !status) return status;
+  if (Status status = check_set_size(catalog_, all_ids); !status) return status;
+  if (Status status = check_schedule_count(catalog_, *new_ids, schedules.size()); !status)
+    return status;
   const auto replication = find_group_replication(name, *new_ids);
   if (!replication) return forward_error(replication);
   if (is_new) dissolve_group(name);  // Deleted volumes can have an earlier group of this name.
@@ -207,7 +310,8 @@ Result<std::optional<proto::ReplicationMembership>> VolumeSets::find_group_repli
           ErrorCode::kFailedPrecondition,
           "volume '{}' cannot join replication '{}' of group '{}': a volume is in one "
           "replication, which has at most {}",
-          volume.name(), replication.name(), group_name, kMaxReplicatedVolumeCount);
+          get_member_name(catalog_, volume_id), replication.name(), group_name,
+          kMaxReplicatedVolumeCount);
     }
   }
   return replication;
@@ -244,8 +348,8 @@ Status VolumeSets::create_schedule(const proto::ProtectionCommand::CreateSchedul
                                     : get_members(index_.get_groups(), schedule.group_name());
   if (!volume_ids) return forward_error(volume_ids);
   if (volume_ids->empty()) return make_missing_set_error("group", schedule.group_name());
-  if (Status status = check_set_size(*volume_ids); !status) return status;
-  if (Status status = check_schedule_count(*volume_ids, 1); !status) return status;
+  if (Status status = check_set_size(catalog_, *volume_ids); !status) return status;
+  if (Status status = check_schedule_count(catalog_, *volume_ids, 1); !status) return status;
   dissolve_schedule(schedule.name());  // Deleted volumes can have an earlier one of this name.
   const auto add_schedule = [&schedule](VolumeProtection& protection) {
     *protection.add_schedules() = schedule;
@@ -259,6 +363,14 @@ Status VolumeSets::create_schedule(const proto::ProtectionCommand::CreateSchedul
     catalog_.update_protection(volume_id, add_schedule);
   }
   return {};
+}
+
+VolumeIdSet VolumeSets::list_all_members(const ProtectionIndex::MembersByName& sets,
+                                         const ProtectionIndex::MembersByName& deleted_sets,
+                                         const std::string& name) const {
+  VolumeIdSet volume_ids = get_members(sets, name);
+  if (catalog_.is_strict()) volume_ids.merge(get_members(deleted_sets, name));
+  return volume_ids;
 }
 
 void VolumeSets::dissolve_group(const std::string& name) {
@@ -294,28 +406,6 @@ Result<VolumeIdSet> VolumeSets::find_volumes(
   }
   if (volume_ids.empty()) return make_error(ErrorCode::kInvalidArgument, "volume_names is empty");
   return volume_ids;
-}
-
-Status VolumeSets::check_set_size(const VolumeIdSet& volume_ids) const {
-  size_t name_bytes = 0;
-  for (const VolumeId volume_id : volume_ids) {
-    name_bytes += catalog_.find_by_id(volume_id)->name().size() + 2;
-  }
-  if (name_bytes <= kMaxGroupNameBytes) return {};
-  return make_error(ErrorCode::kLimitExceeded,
-                    "the names of {} volumes take {} bytes, and the limit is {}; use fewer volumes",
-                    volume_ids.size(), name_bytes, kMaxGroupNameBytes);
-}
-
-Status VolumeSets::check_schedule_count(const VolumeIdSet& volume_ids, size_t added_count) const {
-  for (const VolumeId volume_id : volume_ids) {
-    const Volume& volume = *catalog_.find_by_id(volume_id);
-    if (volume.protection().schedules_size() + added_count <= kMaxSchedulesPerVolume) continue;
-    return make_error(ErrorCode::kLimitExceeded,
-                      "volume '{}' would exceed its limit of {} schedules; delete one",
-                      volume.name(), kMaxSchedulesPerVolume);
-  }
-  return {};
 }
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #include "pool/replicas/replication_monitor.h"
 
 #include "config/units.h"
+#include "pool/protection/catalog_admission.h"
 
 namespace pairstore {
 namespace {
@@ -132,6 +133,11 @@ Result<proto::ReplicationQueryResult> ReplicationMonitor::describe_for_sender(
       result.set_conflict(fmt::format("has another replication named '{}'", query.name()));
       return result;
     }
+  }
+  find_uuid_holder(state_, query, result);
+  if (result.has_uuid_holder()) {
+    result.set_conflict(fmt::format("has the UUID of a replicated volume in its volume '{}'",
+                                    result.uuid_holder().name()));
   }
   for (const std::string& name : query.volume_names()) {
     if (state) break;  // Its updates are checked.

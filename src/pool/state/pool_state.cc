@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/protection/deleted_access.h"
 #include "pool/protection/volume_naming.h"
 #include "pool/state/discardable_luns.h"
 #include "protocol/frame.h"
@@ -190,6 +191,7 @@ Status PoolState::apply_command(const JournalRecord& record) {
   may_have_changed_tables_ = true;
   if (may_affect_any_read(*command)) pool_barrier_offset_ = read_barrier_offset_;
   if (command->has_pool_time()) catalog_.set_pool_time(command->pool_time());
+  if (command->begins_strict_catalog()) catalog_.begin_strict_rules();
   switch (command->operation_case()) {
     case proto::JournalCommand::kHostCommand: {
       ++metadata_version_;
@@ -281,11 +283,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
   if (is_volume_operation(command) && generations_.back().index.has_data()) {
     return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
   }
-  if (command.has_expected_catalog_generation() &&
-      command.expected_catalog_generation() != catalog_.get_generation()) {
-    return make_error(ErrorCode::kStaleRequest, "the catalog generation is {}, not {}",
-                      catalog_.get_generation(), command.expected_catalog_generation());
-  }
+  if (Status status = catalog_.check_generation(command); !status) return status;
   if (Status status = replications_.check_command(command); !status) return status;
   switch (command.operation_case()) {
     case proto::Command::kAdvanceCatalogGeneration:
@@ -308,9 +306,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
       close_session(client_id, command.close_session().keeps_claims());
       return {};
     case proto::Command::kAccess:
-      return access_.apply_command(
-          command.access(), client_id,
-          sessions_.decode_sequence_number(client_id, header.sequence_number));
+      return apply_access_command(command.access(), header);
     case proto::Command::kCreateVolume:
       return create_volume(command.create_volume());
     case proto::Command::kResizeVolume:
@@ -344,6 +340,28 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
       break;
   }
   return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+}
+
+Status PoolState::apply_access_command(const proto::AccessCommand& command,
+                                       const RecordHeader& header) {
+  const std::string& host_name =
+      command.has_put_host() ? command.put_host().name() : command.map_volume().host().name();
+  const auto copy_host_record = [&] {
+    const proto::HostRecord* host = access_.get_hosts().find_by_name(host_name);
+    return host == nullptr ? proto::HostRecord() : *host;
+  };
+  std::optional<HostChange> change;
+  if (catalog_.is_strict() && !host_name.empty() &&
+      !catalog_.get_protection_index().get_deleted_ids().empty()) {
+    change = {copy_host_record(), {}, exports_.get_pinned_hosts().is_pinned(host_name)};
+  }
+  Status status = access_.apply_command(
+      command, header.client_id,
+      sessions_.decode_sequence_number(header.client_id, header.sequence_number));
+  if (!change) return status;
+  change->current = copy_host_record();  // Even a refused mapping stores its host's record.
+  apply_to_deleted_volumes(*change, access_, sessions_, catalog_);
+  return status;
 }
 
 Status PoolState::apply_move_command(const proto::MoveCommand& command) {

@@ -110,6 +110,7 @@ class PoolState {
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   Status begin_lifetime(const proto::PoolLifetime& lifetime);
   Status apply_host_command(const proto::Command& command, const RecordHeader& header);
+  Status apply_access_command(const proto::AccessCommand& command, const RecordHeader& header);
   Status apply_move_command(const proto::MoveCommand& command);
   Status apply_protection_command(const proto::ProtectionCommand& command, ClientId client_id);
   Status create_volume(const proto::Command::CreateVolume& command);

@@ -92,6 +92,7 @@ void VolumeCatalog::load_attributes(const proto::PoolMetadata& metadata) {
   last_volume_id_ = metadata.last_volume_id();
   generation_ = metadata.catalog_generation();
   if (metadata.has_pool_time()) pool_time_ = metadata.pool_time();
+  is_strict_ = metadata.has_strict_catalog();
   max_entry_count_ = std::max<size_t>(metadata.max_entry_count(), kMaxVolumeCount);
 }
 
@@ -101,6 +102,7 @@ void VolumeCatalog::save_attributes(proto::PoolMetadata& metadata) const {
   metadata.set_last_volume_id(last_volume_id_);
   metadata.set_catalog_generation(generation_);
   if (pool_time_) *metadata.mutable_pool_time() = *pool_time_;
+  metadata.set_has_strict_catalog(is_strict_);
   if (max_entry_count_ != kMaxVolumeCount) metadata.set_max_entry_count(max_entry_count_);
 }
 
@@ -250,9 +252,67 @@ Result<const Volume*> VolumeCatalog::check_write_range(VolumeId volume_id, uint6
   return status ? volume : forward_error(status);
 }
 
-Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command) {
+Status VolumeCatalog::check_generation(const proto::Command& command) const {
+  if (!command.has_expected_catalog_generation() ||
+      command.expected_catalog_generation() == generation_) {
+    return {};
+  }
+  return make_error(ErrorCode::kStaleRequest, "the catalog generation is {}, not {}", generation_,
+                    command.expected_catalog_generation());
+}
+
+Status VolumeCatalog::check_arguments(const proto::Command& command) const {
+  const auto get_status = [](const Result<const Volume*>& volume) {
+    return volume ? Status() : forward_error(volume);
+  };
+  if (command.has_resize_volume()) return get_status(check_resize(command.resize_volume()));
+  if (command.has_set_volume_limits()) return get_status(check_limits(command.set_volume_limits()));
+  if (command.has_restore_snapshot()) return check_snapshot_names(command);
+  Status status;
+  size_t new_count = 1;
+  if (command.has_create_volume()) {
+    status = check_creation(command.create_volume());
+  } else if (command.has_clone_volume()) {
+    status = validate_volume_name(command.clone_volume().name());
+    if (status) status = check_name_is_unused(command.clone_volume().name());
+    if (status) status = get_status(find_volume(command.clone_volume().source_name()));
+  } else if (command.has_create_snapshot()) {
+    status = check_snapshot_names(command);
+    const auto& names = command.create_snapshot().volume_names();
+    new_count = absl::flat_hash_set<std::string>(names.begin(), names.end()).size();
+  } else {
+    return {};
+  }
+  if (!status) return status;
+  const size_t kept_count = volumes_by_id_.size() - protection_index_.get_deleted_ids().size();
+  return check_count_limit(kept_count + new_count, max_entry_count_, last_volume_id_);
+}
+
+Status VolumeCatalog::check_snapshot_names(const proto::Command& command) const {
+  const proto::Command::SnapshotSet& set =
+      command.has_create_snapshot() ? command.create_snapshot() : command.restore_snapshot();
+  const auto volumes = find_snapshot_sources(set);
+  if (!volumes) return forward_error(volumes);
+  for (const Volume* volume : *volumes) {
+    if (command.has_create_snapshot()) {
+      Status status = check_name_is_unused(make_snapshot_name(volume->name(), set.name()));
+      if (!status) return status;
+    } else if (const auto source = find_volume(get_restoration_source(set, volume->name()));
+               !source) {
+      return forward_error(source);
+    }
+  }
+  return {};
+}
+
+Status VolumeCatalog::check_creation(const proto::Command::CreateVolume& command) const {
   Status status = validate_volume_name(command.name());
   if (status) status = validate_volume_size(command.size_bytes());
+  return status ? check_name_is_unused(command.name()) : status;
+}
+
+Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command) {
+  Status status = check_creation(command);
   if (status) status = check_new_volume(command.name(), 1);
   if (!status) return status;
   Volume& volume = add_volume(command.name(), Volume());
@@ -263,29 +323,39 @@ Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command)
   return {};
 }
 
+Result<const Volume*> VolumeCatalog::check_resize(
+    const proto::Command::ResizeVolume& command) const {
+  auto volume = find_volume(command.name());
+  if (!volume) return volume;
+  Status status = check_writable(command.name());
+  if (status) status = validate_volume_size(command.size_bytes());
+  if (!status) return forward_error(status);
+  if (command.size_bytes() >= (*volume)->size_bytes()) return volume;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "cannot shrink volume {} from {} to {} bytes, which would discard data; "
+                    "copy it to a smaller volume instead",
+                    command.name(), (*volume)->size_bytes(), command.size_bytes());
+}
+
 Status VolumeCatalog::resize_volume(const proto::Command::ResizeVolume& command) {
-  const auto volume = find_volume(command.name());
+  const auto volume = check_resize(command);
   if (!volume) return forward_error(volume);
-  if (Status status = check_writable(command.name()); !status) return status;
-  if (Status status = validate_volume_size(command.size_bytes()); !status) return status;
-  if (command.size_bytes() < (*volume)->size_bytes()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cannot shrink volume {} from {} to {} bytes, which would discard data; "
-                      "copy it to a smaller volume instead",
-                      command.name(), (*volume)->size_bytes(), command.size_bytes());
-  }
   get_mutable_volume(**volume).set_size_bytes(command.size_bytes());
   return {};
 }
 
-Status VolumeCatalog::set_limits(const proto::Command::SetVolumeLimits& command) {
-  const auto volume = find_volume(command.name());
-  if (!volume) return forward_error(volume);
+Result<const Volume*> VolumeCatalog::check_limits(
+    const proto::Command::SetVolumeLimits& command) const {
+  auto volume = find_volume(command.name());
   const uint64_t weight = get_volume_weight(command.limits());
-  if (weight == 0 || weight > kMaxVolumeWeight) {
-    return make_error(ErrorCode::kInvalidArgument, "weight {} is not between 1 and {}", weight,
-                      kMaxVolumeWeight);
-  }
+  if (!volume || (weight > 0 && weight <= kMaxVolumeWeight)) return volume;
+  return make_error(ErrorCode::kInvalidArgument, "weight {} is not between 1 and {}", weight,
+                    kMaxVolumeWeight);
+}
+
+Status VolumeCatalog::set_limits(const proto::Command::SetVolumeLimits& command) {
+  const auto volume = check_limits(command);
+  if (!volume) return forward_error(volume);
   get_mutable_volume(**volume).mutable_limits()->MergeFrom(command.limits());
   return {};
 }
@@ -387,8 +457,10 @@ Result<proto::CloneSource> VolumeCatalog::check_refresh(const proto::Command::Sn
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not another clone of '{}'",
                       contents.name(), name);
   }
-  if (!is_refresh_source(clone.protection().clone_source(), name, source.origin_uuid())) {
-    return make_refresh_error(clone.name(), clone.protection().clone_source(), name);
+  // The owner refuses a namesake of the origin. Release 0.2.0 has journaled such refreshes.
+  const proto::CloneSource& current = clone.protection().clone_source();
+  if (!is_refresh_source(current, source) && !have_same_volume_name(current, source)) {
+    return make_refresh_error(clone.name(), current, name);
   }
   return source;
 }
@@ -450,6 +522,11 @@ void VolumeCatalog::update_protection(VolumeId volume_id,
   protection_index_.remove_volume(volume);
   update(*volume.mutable_protection());
   protection_index_.add_volume(volume);
+}
+
+const Volume* VolumeCatalog::find_deleted_volume(const std::string& uuid) const {
+  const Volume* volume = find_by_id(protection_index_.find_deleted_id(uuid));
+  return volume != nullptr && (is_strict_ || volume->uuid() == uuid) ? volume : nullptr;
 }
 
 VolumeCatalog::Operations VolumeCatalog::retain_volume(VolumeId volume_id,
@@ -603,16 +680,23 @@ Result<std::vector<const Volume*>> VolumeCatalog::find_snapshot_sources(
   return sources;
 }
 
-Status VolumeCatalog::check_new_volume(const std::string& name, size_t new_volume_count) const {
+Status VolumeCatalog::check_name_is_unused(const std::string& name) const {
   if (volumes_.contains(name)) {
     return make_error(ErrorCode::kAlreadyExists, "{} {} already exists", get_volume_kind(name),
                       name);
   }
-  if (is_name_reserved(name)) {
-    return make_error(ErrorCode::kAlreadyExists, "volume {} is being moved to this pool", name);
-  }
-  if (Status status = check_volume_count(new_volume_count); !status) return status;
-  if (is_snapshot_name(name) || writable_volumes_.size() < kMaxVolumeCount) return {};
+  if (!is_name_reserved(name)) return {};
+  return make_error(ErrorCode::kAlreadyExists, "volume {} is being moved to this pool", name);
+}
+
+Status VolumeCatalog::check_new_volume(const std::string& name, size_t new_volume_count) const {
+  Status status = check_name_is_unused(name);
+  if (status) status = check_volume_count(new_volume_count);
+  return status && !is_snapshot_name(name) ? check_writable_count(1) : status;
+}
+
+Status VolumeCatalog::check_writable_count(size_t new_volume_count) const {
+  if (writable_volumes_.size() + new_volume_count <= kMaxVolumeCount) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the pool has its limit of {} volumes; delete some, or use another pool",
                     kMaxVolumeCount);

@@ -134,6 +134,14 @@ class VolumeCatalog {
                                                         uint64_t length) const;
 
   [[nodiscard]] Status check_new_volume(const std::string& name, size_t new_volume_count) const;
+  [[nodiscard]] Status check_writable_count(size_t new_volume_count) const;
+  [[nodiscard]] Status check_generation(const proto::Command& command) const;
+  // Fails if an operation below would refuse command even without the deleted volumes, for another
+  // reason than the size of a lineage.
+  [[nodiscard]] Status check_arguments(const proto::Command& command) const;
+  // Returns the clone's next source. Requires that the volumes of command exist.
+  [[nodiscard]] Result<proto::CloneSource> check_refresh(const proto::Command::SnapshotSet& command,
+                                                         const Volume& clone) const;
   // Ignores snapshots and hidden volumes. Its time grows with the number of volumes.
   [[nodiscard]] bool has_volume_with_uuid(const std::string& uuid) const;
 
@@ -156,15 +164,19 @@ class VolumeCatalog {
     return pool_time_ ? *pool_time_ : proto::PoolTime::default_instance();
   }
   void set_pool_time(const proto::PoolTime& time) { pool_time_ = time; }
+  // See PoolMetadata.has_strict_catalog.
+  [[nodiscard]] bool is_strict() const { return is_strict_; }
+  void begin_strict_rules() { is_strict_ = true; }
   [[nodiscard]] const ProtectionIndex& get_protection_index() const { return protection_index_; }
   void update_protection(VolumeId volume_id,
                          const std::function<void(proto::VolumeProtection&)>& update);
-  [[nodiscard]] const Volume* find_deleted_volume(const std::string& uuid) const {
-    return find_by_id(protection_index_.find_deleted_id(uuid));
-  }
-  // Returns null unless command undeletes a volume of this pool.
+  // uuid may be a deletion ID, if the catalog is strict.
+  [[nodiscard]] const Volume* find_deleted_volume(const std::string& uuid) const;
+  // Returns null unless command undeletes a volume of this pool. Its own record can make the
+  // catalog strict.
   [[nodiscard]] const Volume* find_undeleted_volume(const proto::Command& command) const {
-    return find_deleted_volume(command.protection().undelete_volume().uuid());
+    return find_by_id(
+        protection_index_.find_deleted_id(command.protection().undelete_volume().uuid()));
   }
   // Replaces a volume by a hidden clone that has its identity and attributes.
   Operations retain_volume(VolumeId volume_id, proto::VolumeDeletion deletion);
@@ -210,6 +222,14 @@ class VolumeCatalog {
   // Returns the volumes that the snapshot set names.
   [[nodiscard]] Result<std::vector<const Volume*>> find_snapshot_sources(
       const proto::Command::SnapshotSet& command) const;
+  // The first two ignore the limit of entries.
+  [[nodiscard]] Status check_creation(const proto::Command::CreateVolume& command) const;
+  [[nodiscard]] Status check_name_is_unused(const std::string& name) const;
+  [[nodiscard]] Result<const Volume*> check_resize(
+      const proto::Command::ResizeVolume& command) const;
+  [[nodiscard]] Result<const Volume*> check_limits(
+      const proto::Command::SetVolumeLimits& command) const;
+  [[nodiscard]] Status check_snapshot_names(const proto::Command& command) const;
   [[nodiscard]] Status check_volume_count(size_t new_volume_count) const;
   // Checks that each of the sources can get one more copy.
   [[nodiscard]] Status check_lineage_sizes(std::span<const Volume* const> sources) const;
@@ -219,9 +239,6 @@ class VolumeCatalog {
   void leave_lineage(VolumeId lineage_id);
   // For a new volume. source is null unless it is a clone.
   void assign_origin(const Volume& volume, const Volume* source);
-  // Returns the clone's next source. Requires that the volumes of command exist.
-  [[nodiscard]] Result<proto::CloneSource> check_refresh(const proto::Command::SnapshotSet& command,
-                                                         const Volume& clone) const;
   [[nodiscard]] proto::CloneSource describe_clone_source(const Volume& source) const;
   void set_clone_source(VolumeId volume_id, const proto::CloneSource& source);
   [[nodiscard]] Uuid derive_uuid(VolumeId volume_id) const;
@@ -241,6 +258,7 @@ class VolumeCatalog {
   VolumePages pages_;
   ProtectionIndex protection_index_;
   std::optional<proto::PoolTime> pool_time_;
+  bool is_strict_ = false;
   size_t max_entry_count_ = kMaxVolumeCount;
   VolumeId last_volume_id_ = 0;
   uint64_t generation_ = 0;

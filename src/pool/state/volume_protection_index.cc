@@ -1,5 +1,7 @@
 #include "pool/state/volume_protection_index.h"
 
+#include "protocol/protection_rules.h"
+
 namespace pairstore {
 namespace {
 
@@ -24,6 +26,13 @@ void ProtectionIndex::add_volume(const proto::PoolMetadata::Volume& volume) {
     deletion_expiries_[{expiry.running_milliseconds(), volume.id()}] = expiry.unix_milliseconds();
     deleted_ids_.insert(volume.id());
     deleted_uuids_.emplace(volume.uuid(), volume.id());
+    deleted_uuids_.emplace(derive_deletion_id(volume.uuid(), protection.deletion()).to_bytes(),
+                           volume.id());
+    if (!protection.group_name().empty())
+      deleted_groups_[protection.group_name()].insert(volume.id());
+    for (const auto& schedule : protection.schedules()) {
+      deleted_schedules_[schedule.name()].insert(volume.id());
+    }
     deletion_bytes_ += protection.deletion().ByteSizeLong();
     if (!volume.name().empty()) ++transit_count_;
     return;
@@ -53,6 +62,12 @@ void ProtectionIndex::remove_volume(const proto::PoolMetadata::Volume& volume) {
     deletion_expiries_.erase({protection.deletion().expiry().running_milliseconds(), volume.id()});
     deleted_ids_.erase(volume.id());
     deleted_uuids_.erase({volume.uuid(), volume.id()});
+    deleted_uuids_.erase(
+        {derive_deletion_id(volume.uuid(), protection.deletion()).to_bytes(), volume.id()});
+    remove_member(deleted_groups_, protection.group_name(), volume.id());
+    for (const auto& schedule : protection.schedules()) {
+      remove_member(deleted_schedules_, schedule.name(), volume.id());
+    }
     deletion_bytes_ -= protection.deletion().ByteSizeLong();
     if (!volume.name().empty()) --transit_count_;
   }

@@ -30,12 +30,15 @@ class ProtectionIndex {
   [[nodiscard]] size_t get_hidden_deletion_count() const {
     return deleted_ids_.size() - transit_count_;
   }
-  // Returns 0 if no deleted volume has the UUID.
+  // Returns the first deleted volume with this UUID or deletion ID, or 0.
   [[nodiscard]] VolumeId find_deleted_id(const std::string& uuid) const;
   // The encoded size of the deleted volumes' names and mappings.
   [[nodiscard]] uint64_t get_deletion_bytes() const { return deletion_bytes_; }
   [[nodiscard]] const MembersByName& get_groups() const { return groups_; }
   [[nodiscard]] const MembersByName& get_schedules() const { return schedules_; }
+  // The deleted members, which the two functions above omit.
+  [[nodiscard]] const MembersByName& get_deleted_groups() const { return deleted_groups_; }
+  [[nodiscard]] const MembersByName& get_deleted_schedules() const { return deleted_schedules_; }
   // These three are by the name of the replication: its volumes, the snapshots of its recovery
   // points, and the staging volumes of its unfinished update.
   [[nodiscard]] const MembersByName& get_replications() const { return replications_; }
@@ -51,6 +54,8 @@ class ProtectionIndex {
   size_t transit_count_ = 0;
   MembersByName groups_;
   MembersByName schedules_;
+  MembersByName deleted_groups_;
+  MembersByName deleted_schedules_;
   MembersByName replications_;
   MembersByName points_;
   MembersByName updates_;

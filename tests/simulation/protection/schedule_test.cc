@@ -168,6 +168,38 @@ TEST_F(ScheduleTest, ScheduleFollowsItsGroupAndReturnsWithUndeletedVolumes) {
   EXPECT_EQ(list_names("/groups/db").size(), 2);
 }
 
+TEST_F(ScheduleTest, RecreatedScheduleSnapshotsAllOfItsVolumesAtOnePoint) {
+  create_schedule(10);
+  proto::Command deletion;
+  deletion.mutable_protection()->set_delete_schedule_name("auto");
+  ASSERT_EQ(run_command(deletion), kOk);
+  create_schedule(10);
+  EXPECT_EQ(list_names("data@").size(), 2);  // The volume, and the snapshot that is adopted.
+
+  ASSERT_EQ(run_command(deletion), kOk);
+  add_volume("index", kMiB);
+  proto::Command addition;
+  *addition.mutable_protection()->mutable_add_to_group() =
+      make_group("db", {"index"}).protection().create_group();
+  ASSERT_EQ(run_command(addition), kOk);
+  create_schedule(10);
+  const proto::QueryResult family = query_volumes("index@");
+  ASSERT_EQ(family.volumes_size(), 2);
+  EXPECT_EQ(family.volumes(1).snapshot_group_size(), 3);
+}
+
+TEST_F(ScheduleTest, FailedRunStillPrunesSnapshotsWhoseLocksHaveEnded) {
+  create_schedule(1, /*lock_seconds=*/25);
+  run_until_period(1);
+  ASSERT_THAT(list_periods("log"), ElementsAre(0, 1));
+  for (int period = 2; period < 5; ++period) {
+    const int64_t start = first_period_start_ + (period * static_cast<int64_t>(kIntervalSeconds));
+    ASSERT_EQ(run_command(make_snapshot("data", make_scheduled_snapshot_name("auto", start))), kOk);
+  }
+  run_until_period(4);
+  EXPECT_THAT(list_periods("log"), ElementsAre(1));
+}
+
 // A pool's share of 20,000 volumes on 30 pairs, each with a schedule of its own.
 TEST_F(ScheduleTest, HundredsOfSchedulesRunInOnePeriodBesideWrites) {
   constexpr int kScheduleCount = 340;
