@@ -1851,7 +1851,7 @@ components:
       properties:
         rotate: {type: boolean, description: Revokes the previous credential.}
         quota_bytes: {type: integer, minimum: 0, description: 'For each pool. 0 is no limit, and the default keeps it.'}
-        pairs: {type: array, items: {type: string}, description: 'The pairs to list, by default all.'}
+        pairs: {type: array, items: {type: string}, description: 'The pairs to list, and in which the credential can create replicas. By default all.'}
     RemoteCredential:
       type: object
       required: [version, host_name, credential_id, secret, ca_certificate, pairs]
@@ -1943,10 +1943,10 @@ components:
         max_bytes_per_second: {type: integer}
         recovery_point:
           oneOf: [{type: string}, {enum: [null]}]
-          description: The replica has every write that was acknowledged before this time.
+          description: The replica has every write that was acknowledged before this time. Null while it lacks any of the volumes.
         lag_seconds: {type: number}
         late: {type: boolean}
-        promoted_point: {oneOf: [{type: string}, {enum: [null]}], description: The recovery point of the last promotion here.}
+        promoted_point: {oneOf: [{type: string}, {enum: [null]}], description: The recovery point of the last promotion here. Null if that has cancelled a reversal.}
         diverged:
           oneOf: [{type: object}, {enum: [null]}]
           description: The writes that the last reversal has undone, while their snapshot exists.

@@ -34,8 +34,9 @@ struct CommandPart {
 };
 
 bool needs_strict_replication(const proto::ReplicationCommand& command) {
-  return command.has_strict_rules() || command.has_forget_released_points() ||
-         command.released_point_id() != 0 || command.become_replica().lacks_common_point();
+  return command.has_strict_rules() || command.checks_generation() ||
+         command.has_forget_released_points() || command.released_point_id() != 0 ||
+         command.become_replica().lacks_common_point();
 }
 
 Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {

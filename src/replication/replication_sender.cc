@@ -302,6 +302,7 @@ Task<Status> ReplicationSender::send_point(const State::Point& point) {
   UpdateTransfer transfer{.clock = runtime_,
                           .local_client = *local_client_,
                           .local = local_,
+                          .local_level = local_level_,
                           .point = point,
                           .remote = remote_,
                           .on_begin = [this] { report_.set_is_established(true); },

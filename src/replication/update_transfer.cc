@@ -4,7 +4,6 @@
 
 #include "base/test_hooks.h"
 #include "copier/range_copier.h"
-#include "protocol/feature_level.h"
 #include "protocol/replication_rules.h"
 
 namespace pairstore {
@@ -103,11 +102,12 @@ class UpdateSender {
  private:
   [[nodiscard]] ReplicationCommand make_update_command() const {
     ReplicationCommand command;
+    const FeatureLevel level =
+        std::min(transfer_.local_level, transfer_.remote.result.feature_level());
+    if (!supports_feature(level, Feature::kStrictReplication)) return command;
+    command.set_checks_generation(true);
     const uint64_t point_id = get_newest_point(transfer_.remote.get_state()).id();
-    if (supports_feature(transfer_.remote.result.feature_level(), Feature::kStrictReplication) &&
-        has_released_point(transfer_.local, point_id)) {
-      command.set_released_point_id(point_id);
-    }
+    if (has_released_point(transfer_.local, point_id)) command.set_released_point_id(point_id);
     return command;
   }
 

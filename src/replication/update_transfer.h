@@ -1,6 +1,7 @@
 // The copy of one recovery point to a replica.
 #pragma once
 
+#include "protocol/feature_level.h"
 #include "replication/remote_cluster.h"
 
 namespace pairstore {
@@ -9,6 +10,7 @@ struct UpdateTransfer {
   Clock& clock;
   PoolClient& local_client;
   const proto::ReplicationState& local;
+  FeatureLevel local_level;
   const proto::ReplicationState::Point& point;  // Of local.
   RemoteReplication remote;
   Callback<> on_begin;  // The replica has accepted the update.

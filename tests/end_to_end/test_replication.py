@@ -208,3 +208,34 @@ def test_name_of_an_arriving_replica_is_refused_in_other_pools(east, west):
         if result.returncode == 0:
             west.run("volume", "delete", "data", "--purge")
     assert any("'records', which is copying a volume named 'data'" in error for error in errors)
+
+
+def test_remote_of_forty_pairs_is_added(east, west):
+    path = east.directory / "west.json"
+    credential = json.loads(path.read_text())
+    credential["pairs"] = [
+        {"controllers": [{"name": f"pair{pair}-{side}", "host": "127.0.0.1", "port": 7000}
+                         for side in "ab"],
+         "pools": [f"pair{pair}-{side}-pool{index}" for side in "ab" for index in range(4)]}
+        for pair in range(40)]
+    path.write_text(json.dumps(credential))
+    east.run("remote", "add", "west", "--file", path)
+    assert len(east.run_json("remote", "list")["remotes"][0]["pools"]) == 320
+
+
+def test_pair_with_a_first_copy_is_removed_only_after_the_copy_has_left(east, second_cluster):
+    west = second_cluster.start("--pairs", 2, settings=SETTINGS)
+    path = east.directory / "west.json"
+    west.run("remote", "export", "east", "--output", path, "--pair", "pair1")
+    east.run("remote", "add", "west", "--file", path)
+    write_volume(east, east.create_volume("data"))
+    # The first copy takes minutes at this rate.
+    east.run("replication", "create", "records", "--volume", "data", "--to", "west",
+             "--every", "1h", "--max-bandwidth", "4K")
+    west.run("pair", "drain", "pair1")
+    assert "first copy of replication 'records'" in run_refused_command(west, "pair remove pair1")
+    west.run("replication", "delete", "records")
+    west.run("pair", "remove", "pair1")
+    connect_sites(east, "east", west, "west")
+    wait_until(lambda: get_replication(west, "records").get("pool", "").startswith("pair0"),
+               "the first copy has begun in the remaining pair")

@@ -147,6 +147,7 @@ MoveItem ExportTable::describe_item(const Volume& volume, bool carries_protectio
   }
   if (entry.protection().has_replication()) {  // The destination may be below feature level 6.
     entry.mutable_protection()->mutable_replication()->clear_released_point_ids();
+    entry.mutable_protection()->mutable_replication()->clear_source_checks_generation();
   }
   item.set_catalog_entry(entry.SerializeAsString());
   *item.mutable_access() = access_.describe_exported_volume(volume.id());

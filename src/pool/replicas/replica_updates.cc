@@ -40,6 +40,22 @@ bool supersedes_newest_point(const proto::ReplicationState& state,
   return released_point_id == newest_id || (volume.has_base() && base_point_id == newest_id);
 }
 
+// A source of release 0.2.0 that was lost before a failover claims the replica's generation when it
+// returns. The replica's true source is not that one if it has stated a later release.
+Status check_sender_release(const proto::ReplicationState& state,
+                            const proto::ReplicationCommand& command) {
+  if (command.checks_generation() || !state.membership().source_checks_generation() ||
+      get_generation(state) == 0 ||
+      command.begin_update().base_point_id() == get_newest_point(state).id()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "its replica follows a source of a later release; if this cluster was lost "
+                    "before a failover, stop its hosts, and run 'pairstore replication delete {}' "
+                    "here; otherwise upgrade both controllers of this pool",
+                    command.name());
+}
+
 Status check_progress(const proto::ReplicationState& state,
                       const proto::ReplicationCommand::UpdateProgress& progress) {
   const auto& images = state.update().images();
@@ -189,6 +205,7 @@ ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
                                                             const Command& request) {
   const Command::BeginUpdate& command = request.begin_update();
   Status status = check_update(state, command, request.has_strict_rules());
+  if (status) status = check_sender_release(state, request);
   if (status)
     status = check_quota(state, membership.remote_name(), command, request.released_point_id());
   if (!status) return forward_error(status);
@@ -198,6 +215,7 @@ ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
   membership.set_interval_seconds(command.interval_seconds());
   membership.set_max_bytes_per_second(command.max_bytes_per_second());
   membership.set_generation(command.point().generation());
+  membership.set_source_checks_generation(request.checks_generation());
   proto::ReplicaStaging staging;
   *staging.mutable_point() = command.point();
   staging.mutable_point()->set_replication_name(membership.name());

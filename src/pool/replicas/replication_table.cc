@@ -273,6 +273,7 @@ ReplicationTable::Operations ReplicationTable::promote_volumes(const State& stat
   membership.set_role(Membership::SOURCE);
   membership.set_generation(get_generation(state) + 1);
   membership.set_start_unix_milliseconds(now);
+  membership.clear_source_checks_generation();
   membership.clear_undoes_promotion();
   set_membership(state.volume_names(), membership);
   OperationList operations;

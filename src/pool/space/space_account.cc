@@ -22,6 +22,8 @@ constexpr Duration kCandidateMeasurementDuration = std::chrono::hours(1);
 // The headroom is at most this part of the capacity. Under random overwrites, the replaced blocks
 // that the map has yet to free take almost half of it, so it is low only once 3/8 are left.
 constexpr uint64_t kHeadroomDivisor = 8;
+// Another cluster's updates leave this part of the capacity to the pool's own volumes.
+constexpr uint64_t kHostReserveDivisor = 16;
 
 // An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
 constexpr uint64_t kHoleEntrySize = 64;
@@ -161,6 +163,8 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
   // A trim must be able to free space although its first and last blocks are shared.
   if (header.type == RecordType::kZero) {
     balance_bytes += static_cast<int64_t>(allocation_limit - capacity_bytes_) / 2;
+  } else {
+    balance_bytes -= get_host_reserve_bytes(header.volume_id);
   }
   const int64_t available_bytes =
       balance_bytes - static_cast<int64_t>(journal_bytes - total_discount_.overwrite_bytes -
@@ -400,6 +404,24 @@ std::string SpaceAccount::describe_capacity_limit() const {
       format_size(capacity_bytes_), format_size(pool_.capacity_bytes));
 }
 
+int64_t SpaceAccount::get_host_reserve_bytes(VolumeId volume_id) const {
+  const VolumeCatalog& catalog = state_.get_catalog();
+  const ProtectionIndex& index = catalog.get_protection_index();
+  if (index.get_updates().empty() || !catalog.find_by_id(volume_id)->protection().has_staging()) {
+    return 0;
+  }
+  const auto is_own = [](const auto& entry) {
+    return entry.second->protection().replication().role() != proto::ReplicationMembership::REPLICA;
+  };
+  // The search takes long in a pool of replicas, and matters only once that is nearly full.
+  const auto reserve_bytes = static_cast<int64_t>(capacity_bytes_ / kHostReserveDivisor);
+  const int64_t free_bytes =
+      get_balance_bytes() - static_cast<int64_t>(state_.get_allocation_bytes() + kMaxTransferSize);
+  return free_bytes > reserve_bytes || std::ranges::any_of(catalog.get_writable_volumes(), is_own)
+             ? reserve_bytes
+             : 0;
+}
+
 uint64_t SpaceAccount::get_free_bytes() const { return std::max<int64_t>(get_balance_bytes(), 0); }
 
 std::optional<uint64_t> SpaceAccount::try_measure_growth(RecordHeader& header) {
@@ -463,7 +485,8 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool
   return make_error(ErrorCode::kNoSpace,
                     "pool {} is full: of {} bytes, {} are used and {} are reserved; trim or delete "
                     "volumes or snapshots{}",
-                    pool_.name, capacity_bytes_, store_.get_used_bytes(), get_reserved_bytes(),
+                    pool_.name, capacity_bytes_, store_.get_used_bytes(),
+                    get_reserved_bytes() + get_host_reserve_bytes(flow_id.first),
                     describe_capacity_limit());
 }
 

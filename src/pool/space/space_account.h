@@ -147,6 +147,8 @@ class SpaceAccount {
   [[nodiscard]] uint64_t get_reservation_cost(const Volume& volume) const;
   // Negative if the pool is overcommitted. Ignores the journal.
   [[nodiscard]] int64_t get_balance_bytes() const;
+  // Returns the free space that a write to the volume must leave to the pool's own hosts.
+  [[nodiscard]] int64_t get_host_reserve_bytes(VolumeId volume_id) const;
   // True if a record that starts before end_offset may free space at its checkpoint.
   [[nodiscard]] bool may_journal_free_space(uint64_t end_offset) const;
 

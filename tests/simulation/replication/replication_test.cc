@@ -1,12 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
-#include "manager/moves/volume_move.h"
 #include "protocol/host_rules.h"
 #include "protocol/principal.h"
 #include "replication/update_transfer.h"
 #include "simulation/protection/protection_commands.h"
-#include "simulation/replication/two_sites.h"
+#include "simulation/replication/replication_fixture.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -16,51 +15,6 @@ using proto::ReplicationMembership;
 using proto::ReplicationReport;
 using testing::Contains;
 using testing::HasSubstr;
-
-template <typename T>
-ErrorCode get_error_code(const Result<T>& result) {
-  return result ? ErrorCode::kOk : result.error().code;
-}
-
-class ReplicationTest : public testing::Test, public TwoSites {
- protected:
-  explicit ReplicationTest(size_t pairs_per_site = 1, uint64_t capacity_bytes = 32 * kMiB,
-                           bool is_compressed = false)
-      : TwoSites(1, pairs_per_site, capacity_bytes, /*core_count=*/0, is_compressed) {}
-
-  void start_replication() {
-    write_randomly(east, 300);
-    ASSERT_TRUE(create_replication());
-    expect_equal_replica(west);
-  }
-  void expect_equal_replica(SimulatedSite& site) {
-    ASSERT_TRUE(wait_for_update(site)) << east.summarize_replication().report().obstacle()
-                                       << west.summarize_replication().report().obstacle();
-    EXPECT_TRUE(site.read_volumes() == history.get_contents());
-  }
-  uint64_t get_sent_bytes(SimulatedSite& site) {
-    world.run_for(1500ms);
-    return site.summarize_replication().report().sent_bytes();
-  }
-  bool wait_for_obstacle(SimulatedSite& site, std::string_view text) {
-    return poll_until(
-        [&] { return site.summarize_replication().report().obstacle().contains(text); });
-  }
-  Status write_block(SimulatedSite& site, const std::string& name, uint64_t value = 1) {
-    return world.run_task(
-        write_sectors(site.get_client(), {site.find_volume_id(name), 0, kSectorsPerBlock}, value));
-  }
-  PoolClient& connect_to_west(const Principal& principal) {
-    ClusterConfig& config = world.retain_value(west.pairs[0].config);
-    config.principal = principal;
-    config.secret = derive_handshake_key(config.secret, principal);
-    Process& process = world.add_process(fmt::format("remote{}", world.get_machines().size()));
-    return process.adopt_object(create_pool_client(process, {.cluster = &config}));
-  }
-  proto::VolumeIdentity get_identity(SimulatedSite& site, const std::string& name) {
-    return world.run_task(site.get_client().query_volumes(name)).value().volumes(0).identity();
-  }
-};
 
 class CompressedReplicationTest : public ReplicationTest {
  protected:
@@ -465,11 +419,6 @@ TEST_F(ReplicationTest, PromotedSiteCopiesEverythingToAnEmptyOne) {
             ErrorCode::kAlreadyExists);
 }
 
-class FullPoolReplicationTest : public ReplicationTest {
- protected:
-  FullPoolReplicationTest() : ReplicationTest(1, 8 * kMiB) {}
-};
-
 TEST_F(FullPoolReplicationTest, SourceGivesUpItsPointsInsteadOfRefusingWrites) {
   start_replication();
   set_sites_cut(true);
@@ -499,18 +448,6 @@ TEST_F(FullPoolReplicationTest, DestinationGivesUpAnUpdateInsteadOfRefusingItsOw
   ASSERT_TRUE(west.execute_command(make_deletion("own", /*is_retained=*/false)));
   expect_equal_replica(west);
 }
-
-class MovedReplicationTest : public ReplicationTest {
- protected:
-  MovedReplicationTest() : ReplicationTest(/*pairs_per_site=*/2) {}
-
-  Result<Move> begin_move_in(SimulatedSite& site, std::vector<std::string> names) {
-    const SimulatedPair& source = site.get_pair();
-    const SimulatedPair& destination = site.pairs[&source == &site.pairs.front() ? 1 : 0];
-    return world.run_task(begin_move(
-        operator_process, {source.get_pool(), destination.get_pool(), std::move(names)}));
-  }
-};
 
 TEST_F(MovedReplicationTest, NameOfAnUnfinishedCopyInAnotherPoolIsRefused) {
   write_randomly(east, 300);
@@ -545,10 +482,7 @@ TEST_F(MovedReplicationTest, ContinuesIncrementallyAfterMovesAtBothSites) {
   start_load(east);
   for (SimulatedSite* site : {&west, &east, &west}) {
     const SimulatedPair* source = &site->get_pair();
-    const Move move = begin_move_in(*site, {"data", "log"}).value();
-    const auto progress = world.run_task(run_move(operator_process, move));
-    ASSERT_TRUE(progress) << progress.error().message;
-    ASSERT_TRUE(world.run_task(finish_move(operator_process, move, *progress)));
+    ASSERT_NO_FATAL_FAILURE(complete_move(begin_move_in(*site, {"data", "log"}).value()));
     EXPECT_NE(&site->get_pair(), source);
     ASSERT_TRUE(wait_for_update(west));
     check_replica(west, &east);

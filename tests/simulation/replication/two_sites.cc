@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "config/topology.h"
 #include "host/client/volume_client.h"
 #include "manager/admin/admin_client.h"
@@ -153,9 +155,10 @@ Principal SimulatedSite::export_remote(const std::string& remote_name, bool is_r
   return {host.name(), host.credential_id()};
 }
 
-void SimulatedSite::add_remote(SimulatedSite& remote, const Principal& principal) {
+void SimulatedSite::add_remote(SimulatedSite& remote, const Principal& principal,
+                               size_t pair_count) {
   proto::RemoteSite site;
-  for (const SimulatedPair& pair : remote.pairs) {
+  for (const SimulatedPair& pair : remote.pairs | std::views::take(pair_count)) {
     site.MergeFrom(describe_site(pair.config, list_pools(pair.config)));
   }
   site.set_host_name(principal.host_name);

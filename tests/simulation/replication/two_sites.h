@@ -60,8 +60,8 @@ class SimulatedSite {
 
   // Registers a remote, as `remote export` does, and returns its principal.
   Principal export_remote(const std::string& remote_name, bool is_remote = true);
-  // As `remote add` does.
-  void add_remote(SimulatedSite& remote, const Principal& principal);
+  // As `remote add` does, with a file that lists the first pair_count pairs.
+  void add_remote(SimulatedSite& remote, const Principal& principal, size_t pair_count = SIZE_MAX);
 
   GroupContents read_snapshots(const std::string& snapshot_name);
   // Reads one group snapshot, which it then deletes.

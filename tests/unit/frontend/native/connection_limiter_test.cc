@@ -28,6 +28,22 @@ TEST(ConnectionLimiterTest, HostGetsTwoSlotsForEachOfItsMappings) {
   EXPECT_EQ(slots.size(), 20);
 }
 
+TEST(ConnectionLimiterTest, RemoteGetsHalfOfAllSlots) {
+  Settings::Connections settings;
+  settings.max_count = 100;
+  settings.max_count_per_host = 8;
+  ConnectionLimiter limiter(settings);
+  HostTable hosts;
+  proto::HostRecord remote;
+  remote.set_name("remote.east");
+  remote.set_credential_id(1);
+  remote.set_is_remote(true);
+  ASSERT_TRUE(hosts.put_host(remote));
+  std::vector<ConnectionSlot> slots;
+  while (auto slot = limiter.acquire_slot({"remote.east", 1}, &hosts)) slots.push_back(*slot);
+  EXPECT_EQ(slots.size(), 50);
+}
+
 TEST(ConnectionLimiterTest, RevokedCredentialHoldsNoSlotOfOtherHosts) {
   Settings::Connections settings;
   settings.max_count = settings.max_count_per_host = 8;
