@@ -1250,7 +1250,7 @@ components:
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
     Host: {name: host, in: path, required: true, schema: {type: string}}
-    Uuid: {name: uuid, in: path, required: true, schema: {type: string, format: uuid}}
+    Uuid: {name: uuid, in: path, required: true, schema: {type: string, format: uuid}, description: 'A deletion_id, or a UUID that only one deleted volume has'}
     RequestTimeout:
       name: Request-Timeout
       in: header
@@ -1431,6 +1431,7 @@ components:
             time: {type: string, format: date-time}
         deleted: {type: string, format: date-time, description: Only in a deleted volume}
         retained_until: {type: string, format: date-time, description: Only in a deleted volume}
+        deletion_id: {type: string, format: uuid, description: 'Only in a deleted volume. Unlike uuid, it is unique.'}
     VolumeList:
       type: object
       additionalProperties: false

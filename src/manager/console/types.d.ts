@@ -117,6 +117,7 @@ interface Volume {
 
 interface DeletedVolume extends Volume {
   uuid: string;
+  deletion_id: string;
   deleted: string;
   retained_until: string;
 }

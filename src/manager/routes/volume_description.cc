@@ -2,6 +2,7 @@
 
 #include "config/topology.h"
 #include "manager/routes/labels.h"
+#include "manager/routes/protection_queries.h"
 #include "protocol/persistent_reservation_rules.h"
 #include "protocol/replication_rules.h"
 #include "protocol/volume_identity.h"
@@ -99,6 +100,9 @@ Json describe_volume(const LocatedVolume& volume) {
         {"bytes_per_second", limits.bytes_per_second()},
         {"weight", get_volume_weight(limits)}}}};
   add_protection(volume.info.protection(), description);
+  if (volume.info.protection().has_deletion()) {
+    description["deletion_id"] = get_deletion_id(volume.info).to_text();
+  }
   return description;
 }
 

@@ -152,14 +152,14 @@ export const PROTECTION_ACTIONS = {
       return `Locked ${volumeName}@${name} for ${formatInterval(seconds)}.`;
     },
   }),
-  /** @type {(uuid: string, formerName: string) => Action} */
-  undelete: (uuid, formerName) => ({
+  /** @type {(deletionId: string, formerName: string) => Action} */
+  undelete: (deletionId, formerName) => ({
     label: `Undelete ${formerName}`,
     description: "The volume returns with its data and mappings. Attach it again afterwards.",
     fields: [renderNameField("Name", "name", formerName)],
     async execute(values) {
       const volume = await sendRequest("POST",
-        `/v1/deleted-volumes/${encodeURIComponent(uuid)}/undelete`,
+        `/v1/deleted-volumes/${encodeURIComponent(deletionId)}/undelete`,
         { name: getText(values, "name") });
       return `Restored ${volume.name} in ${volume.pool}.`;
     },

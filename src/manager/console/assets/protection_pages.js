@@ -151,11 +151,11 @@ export function createDeletedVolumesPage() {
         renderCell: (row) => formatDateTime(row.retained_until),
       }, {
         heading: "Actions",
-        renderCell: ({ uuid }) => renderRowAction("Undelete", uuid, actionObstacle),
+        renderCell: (row) => renderRowAction("Undelete", row.deletion_id, actionObstacle),
       }],
     getSearchText: ({ name, pool, uuid }) => `${name} ${pool} ${uuid}`,
-    makeAction: (uuid, rows) =>
-      PROTECTION_ACTIONS.undelete(uuid, rows.filter((row) => row.uuid === uuid)[0].name),
+    makeAction: (id, rows) =>
+      PROTECTION_ACTIONS.undelete(id, rows.filter((row) => row.deletion_id === id)[0].name),
   };
   return createListingPage(listing);
 }
