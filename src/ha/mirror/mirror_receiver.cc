@@ -284,9 +284,13 @@ Status MirrorReceiver::handle_append(MirrorFrame frame) {
   return {};
 }
 
-// Not while a fallback relies on the records after the head, of which stop_receiving() erases one.
+// Not while a takeover can rely on the records after the head, of which stop_receiving() erases
+// one. A fallback does, and only the journals may have those that a resync is sending again.
 void MirrorReceiver::open_store_window() {
-  if (replica_.journal.get_retained_journal_id() != 0) return;
+  if (replica_.journal.get_retained_journal_id() != 0 ||
+      replica_.get_ring().get_head().offset < record_.committed().offset()) {
+    return;
+  }
   window_->open(received_offset_, replica_.get_ring().get_offset_limit());
 }
 

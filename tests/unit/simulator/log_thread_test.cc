@@ -322,6 +322,34 @@ TEST_F(SecondaryMirrorTest, ATakeoverDiscardsAppendsThatHaveOvertakenLostOnes) {
   EXPECT_TRUE(is_data_correct());
 }
 
+// Without journal.sync, only the two journals have the records from before the mirror's loss.
+TEST(ThreadedResyncTest, NoThreadStoresAmongTheCommittedRecords) {
+  constexpr uint64_t kWriteSize = 128 * kKiB;
+  const Bytes data(kWriteSize, std::byte{7});
+  ClusterOptions options =
+      ThreadedLogPair::make_options(LogLocation::kShelves, 64 * kMiB, kSecondaryMirrorCoreCount);
+  options.config.settings.journal.sync = false;
+  SimulatedCluster cluster(options);
+  World& world = cluster.get_world();
+  ASSERT_TRUE(cluster.poll_until([&] { return cluster.check_health().has_value(); }));
+  PoolClient& client = cluster.add_client("host");
+  const VolumeId volume_id = world.run_task(create_volume(client, "volume", kWriteSize)).value();
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    cluster.get_shelf(index).set_data_write_limit(1);
+  }
+  for (int count = 0; count < 160; ++count) {
+    ASSERT_TRUE(world.run_task(write_volume(client, volume_id, 0, data)));
+  }
+  cluster.set_pair_link_cut(true);
+  ASSERT_TRUE(cluster.poll_until([&] { return !is_in_sync(read_newest_record(cluster)); }));
+  get_test_hooks().probe_counts.clear();
+  cluster.set_pair_link_cut(false);
+
+  // The end of a resync erases the header at the head if a thread has stored anything beyond it.
+  ASSERT_TRUE(cluster.poll_until([&] { return is_in_sync(read_newest_record(cluster)); }));
+  EXPECT_EQ(ThreadedLogPair::count_probe("log_thread.stored_append"), 0);
+}
+
 TEST(OverlappingGroupTest, SmallGroupsMoveToTheLogThreadWhileMostOfThemOverlap) {
   ThreadedLogPair pair(LogLocation::kShelves, 32 * kMiB);
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {
