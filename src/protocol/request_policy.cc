@@ -62,7 +62,8 @@ RequestPolicy get_request_policy(const PoolLocator& pool, const proto::AdminRequ
     case Request::kRestart:
       return make_change_policy("restart the controller");
     case Request::kResizeJournal:
-      return make_change_policy(request.resize_journal().is_check() ? "" : "resize the journal");
+      return {Role::kAdministrator,
+              request.resize_journal().is_check() ? "" : "resize the journal"};
     case Request::kRestartWatchdog:
       return make_change_policy("restart the partner's watchdog");
     case Request::kFailDisk:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.cluster import PAIR_NODES
+from harness.cluster import CONTROLLERS, PAIR_NODES, WATCHDOGS
 from harness.journal_loss import stop_controllers
 from harness.releases import BUILT_RELEASES
 from harness.waiting import wait_until
@@ -55,3 +55,11 @@ def test_volumes_change_while_one_of_three_old_pairs_is_stopped(unstarted_cluste
     stop_controllers(cluster, "pair1")
     for controller in ("pair0-a", "pair2-a"):
         cluster.run("volume", "delete", cluster.create_volume("new", "1M", controller))
+
+
+def test_journal_resize_restarts_no_older_shelf(unstarted_cluster, released):
+    cluster = unstarted_cluster
+    upgrade_nodes(cluster, *WATCHDOGS, *CONTROLLERS)
+    cluster.edit_config("^journal_size = .*", 'journal_size = "48M"')
+    refusal = cluster.run("pair", "resize-journal", "pair0", expected_status=1).stderr
+    assert "pair0-shelf0 does not run release" in refusal and "restarting" not in refusal

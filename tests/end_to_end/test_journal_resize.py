@@ -5,7 +5,10 @@ import subprocess
 
 import pytest
 
-from harness.cluster import CONTROLLERS, STALL_TOLERANT_SETTINGS
+from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS
+from harness.namespace import Namespace
+from harness.redundancy import wait_for_repair
+from harness.tokens import create_operator
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE, VerifyingWriter
 
@@ -98,3 +101,44 @@ def test_resize_is_refused_without_a_new_journal_file(cluster, writers):
         *COMMAND, expected_status=1).stderr
     cluster.wait_for_pools(takeover_possible=True, journal_size_bytes=8 * MEBIBYTE - 4096)
     verify_after_crash(cluster, writers)
+
+
+def test_log_disk_from_a_smaller_setting_grows_to_the_ring(cluster, writers):
+    set_journal_size(cluster, 4)
+    cluster.run_dev("kill", SHELVES[0])
+    shutil.rmtree(cluster.directory / SHELVES[0])
+    cluster.run_dev("start", SHELVES[0])
+    wait_for_repair(cluster)
+    log_sizes = [path.stat().st_size for path in cluster.directory.glob("*shelf0/*-log.disk")]
+    assert len(log_sizes) == 2 and min(log_sizes) >= 8 * MEBIBYTE
+
+    cluster.run_dev("kill", SHELVES[1], "pair0-a")
+    for writer in writers:
+        writer.wait_for_progress()
+        writer.verify_contents()
+
+
+def test_operators_token_restarts_no_node(cluster):
+    set_journal_size(cluster, 24)
+    refusal = create_operator(cluster, "operator").run(*COMMAND, expected_status=1).stderr
+    assert "administrator" in refusal and "restarting" not in refusal
+
+
+@pytest.mark.parametrize("nodes, size_mib, expected_text", [
+    (SHELVES, 600, "the log disk of pair0-shelf0 has only"),
+    (CONTROLLERS, 160, "its local logs need")], ids=["sparse-shelves", "local-logs"])
+def test_size_that_does_not_fit_is_refused(unstarted_cluster, nodes, size_mib, expected_text):
+    namespace = Namespace()
+    unstarted_cluster.resources.callback(namespace.close)
+    cluster = unstarted_cluster.with_prefix(namespace.command_prefix)
+    for node in (*CONTROLLERS, *SHELVES):
+        (cluster.directory / node).mkdir()
+        namespace.run("mount", "-t", "tmpfs", "-o", f"size={250 if node in nodes else 2000}M",
+                      "tmpfs", str(cluster.directory / node), input_text="")
+    cluster.start(pool_size="32M", journal_size="16M", settings={
+        **STALL_TOLERANT_SETTINGS, "journal.sync": "true", "journal.log": "controllers"})
+    cluster.wait_for_pools(log_location="controllers")
+    set_journal_size(cluster, size_mib)
+    assert expected_text in cluster.run(*COMMAND, expected_status=1).stderr
+    cluster.wait_for_pools(takeover_possible=True, journal_size_bytes=8 * MEBIBYTE - 4096)
+    cluster.run("bench", "--size=8M", "--duration=200ms")

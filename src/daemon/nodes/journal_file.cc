@@ -1,11 +1,14 @@
 #include "daemon/nodes/journal_file.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "base/directory_sync.h"
 #include "base/logger.h"
 #include "config/units.h"
 #include "journal/journal_region.h"
+#include "journal/local_log.h"
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/files.h"
 
@@ -13,6 +16,7 @@ namespace pairstore {
 
 JournalFile::JournalFile(PairConfig pair, size_t controller_index)
     : pair_(std::move(pair)),
+      controller_index_(controller_index),
       controller_name_(pair_.controllers[controller_index].name),
       path_(get_journal_path(pair_.controllers[controller_index])) {
   std::error_code error;
@@ -35,10 +39,30 @@ void JournalFile::prepare_resize() {
                    format_size(*other_size_), pair_.name);
   const auto mapping =
       map_file_range(get_resized_path(), 0, pair_.get_journal_region_size() * pair_.pools.size());
-  if (mapping) return;
+  const Status status = mapping ? check_local_log_space() : forward_error(mapping);
+  if (status) return;
   std::filesystem::remove(get_resized_path(), error);
   allocation_ = make_error(ErrorCode::kFailedPrecondition, "{} cannot create its new journal: {}",
-                           controller_name_, mapping.error().message);
+                           controller_name_, status.error().message);
+}
+
+// The local logs are sparse, and grow to the new size while the pools write them.
+Status JournalFile::check_local_log_space() const {
+  const ClusterConfig cluster{.pairs = {pair_}};
+  uint64_t growth_bytes = 0;
+  for (const PoolLocator& pool : list_pools(cluster)) {
+    struct stat log_status{};
+    if (stat(get_local_log_path(pool, controller_index_).c_str(), &log_status) != 0) continue;
+    const uint64_t size_bytes = pair_.get_journal_region_size();
+    growth_bytes += size_bytes - std::min<uint64_t>(size_bytes, log_status.st_blocks * S_BLKSIZE);
+  }
+  const std::string& directory = pair_.controllers[controller_index_].directory;
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(directory, error).available;
+  if (growth_bytes <= free_bytes) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "its local logs need {} more, but {} would have only {} free",
+                    format_size(growth_bytes), directory, format_size(free_bytes));
 }
 
 PendingJournalResize JournalFile::describe_resize(size_t pool_index,

@@ -28,8 +28,10 @@ class JournalFile {
 
  private:
   [[nodiscard]] std::string get_resized_path() const { return path_ + ".resized"; }
+  [[nodiscard]] Status check_local_log_space() const;
 
   PairConfig pair_;
+  size_t controller_index_;
   std::string controller_name_;
   // Without symbolic links, because the new file must be in the same file system.
   std::string path_;

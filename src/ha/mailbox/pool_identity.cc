@@ -118,6 +118,7 @@ proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, siz
              disk.record.disk_id);
   }
   identity.set_data_disk_size_bytes(array_state.geometry.get_disk_size());
+  identity.set_log_size_bytes(record.journal_capacity_bytes());
   return identity;
 }
 

@@ -3,8 +3,10 @@
 
 #include "ha/mailbox/mailbox_quorum.h"
 #include "manager/admin/admin_client.h"
+#include "manager/admin/node_restart.h"
 #include "manager/admin/pool_view.h"
 #include "manager/admin/rolling_restart.h"
+#include "protocol/process_control.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -42,8 +44,32 @@ Task<bool> has_resized_pool(Runtime& runtime, std::vector<PoolLocator> pools) {
   }
 }
 
+// After its restart, a shelf of release 0.2.0 would refuse a log disk of the former size.
+Task<Status> check_shelf_versions(Runtime& runtime, PoolLocator pool) {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    const NodeProcess shelf = locate_shelf_process(runtime, pool, index);
+    const Result<proto::ProcessStatus> process = co_await shelf.fetch_status();
+    if (!process) {
+      co_return make_error(process.error().code, "{}: {}", shelf.name, process.error().message);
+    }
+    if (process->version() == get_program_version()) continue;
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} does not run release {}, as this command does; upgrade the pair with "
+                         "its present journal_size first",
+                         shelf.name, get_program_version());
+  }
+  co_return Status();
+}
+
 // Everything that can fail without an outage.
 Task<Status> prepare_nodes(Runtime& runtime, std::vector<PoolLocator> pools, MoveOptions options) {
+  // The restarts need a lower role than the resize, whose refusal must precede them.
+  const Status permission = co_await send_resize_request(runtime, pools.front(), 0,
+                                                         /*is_check=*/true, options.timeout);
+  if (!permission && permission.error().code == ErrorCode::kPermissionDenied) co_return permission;
+  if (const Status versions = co_await check_shelf_versions(runtime, pools.front()); !versions) {
+    co_return versions;
+  }
   RestartPlan plan{.includes_shelves_and_watchdogs = true, .may_change_journal_size = true};
   plan.pairs.push_back(pools);
   const Task<Status> restart = restart_nodes(runtime, plan, options);

@@ -276,6 +276,8 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   co_await shrink_unallocated_disks();
   check_memberships();
   ShelfDisk& log_disk = *disks_[kLogDiskIndex];
+  // This machine's cluster file can have another journal_size than the pool.
+  if (log_disk.get_status()) co_await log_disk.require_log_size(identity_.log_size_bytes());
   if (log_disk.get_status()) log_disk.allocate_space();
 
   // An isolated disk can still have an earlier token's writes in flight, so this token excludes it.

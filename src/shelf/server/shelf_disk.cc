@@ -92,27 +92,41 @@ Task<Status> ShelfDisk::read_or_create_label() {
   if (!label) co_return forward_error(label);
   if (Status status = check_size(*label); !status) co_return status;
   if (label->disk_id() == 0) co_return co_await create_label();
-  if (!holds_log(config_) || get_size() >= config_.size_bytes) {
-    label_ = std::move(*label);
-    co_return Status();
-  }
   // A label of release 0.1.0 has no size, so the file may have been truncated.
-  if (label->size_bytes() == 0) co_return make_size_error();
-  co_return co_await grow_log(std::move(*label));
+  if (label->size_bytes() == 0 && holds_log(config_) && get_size() < config_.size_bytes) {
+    co_return make_size_error();
+  }
+  label_ = std::move(*label);
+  // The larger journal_size takes effect later, and only if every log disk has grown. Until then
+  // the present size suffices.
+  const Result<bool> has_grown = extend_log(config_.size_bytes);
+  if (!has_grown) Logger(config_.shelf_name).log_warning("{}", has_grown.error().message);
+  if (!has_grown.value_or(false)) co_return Status();
+  proto::DiskLabel grown_label = std::exchange(label_, {});
+  grown_label.set_size_bytes(get_size());
+  co_return co_await store_label(std::move(grown_label));
 }
 
-// The larger journal_size takes effect later, and only if every log disk has grown. Until then the
-// present size suffices.
-Task<Status> ShelfDisk::grow_log(proto::DiskLabel label) {
-  const Status status = file_->extend(kDiskLabelSize + config_.size_bytes, config_.allocation);
-  if (!status) {
-    Logger(config_.shelf_name)
-        .log_warning("{} cannot grow for journal_size: {}", config_.path, status.error().message);
-    label_ = std::move(label);
-    co_return Status();
-  }
-  label.set_size_bytes(get_size());
-  co_return co_await store_label(std::move(label));
+// Also on a sparse shelf, a log disk takes its whole size at once.
+Result<bool> ShelfDisk::extend_log(uint64_t size_bytes) {
+  if (!holds_log(config_) || get_size() >= size_bytes) return false;
+  const Status status = label_.size_bytes() == 0 ? make_size_error()
+                                                 : file_->extend(kDiskLabelSize + size_bytes,
+                                                                 DiskAllocation::kReservedFirst);
+  if (status) return true;
+  return make_error(status.error().code, "{} cannot grow to the journal's {} bytes: {}",
+                    config_.path, size_bytes, status.error().message);
+}
+
+Task<> ShelfDisk::require_log_size(uint64_t size_bytes) {
+  const Result<bool> has_grown = extend_log(size_bytes);
+  if (!has_grown) set_membership_status(forward_error(has_grown));
+  if (!has_grown.value_or(false)) co_return;
+  is_space_allocated_ = false;
+  const LabelChange set_size = [this](proto::DiskLabel& label) {
+    label.set_size_bytes(get_size());
+  };
+  co_await write_label(set_size);
 }
 
 Status ShelfDisk::make_size_error() const {

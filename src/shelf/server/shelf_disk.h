@@ -53,6 +53,8 @@ class ShelfDisk {
   Task<> assign_new_id();
   // Extends the disk unless it has size_bytes already. Requires a working disk.
   Task<Status> grow(uint64_t size_bytes);
+  // Grows a working log disk to size_bytes, or refuses it until the next set_membership_status().
+  Task<> require_log_size(uint64_t size_bytes);
   // Shrinks an empty disk that its file system cannot hold to size_bytes, and has no effect on any
   // other. The next load_label() allocates it.
   void shrink_if_unallocated(uint64_t size_bytes);
@@ -105,7 +107,8 @@ class ShelfDisk {
   Task<Status> create_label();
   // Returns an empty label for an empty file, and for a spare that this disk may take.
   Result<proto::DiskLabel> parse_label(ByteSpan file_prefix);
-  Task<Status> grow_log(proto::DiskLabel label);
+  // Returns false if the file is no log disk, or has size_bytes already.
+  Result<bool> extend_log(uint64_t size_bytes);
   [[nodiscard]] Status make_size_error() const;
   [[nodiscard]] Status check_size(const proto::DiskLabel& label) const;
   // Verifies the stored label, and then writes it with change applied, unless change is null.
