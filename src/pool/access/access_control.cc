@@ -2,7 +2,6 @@
 
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
-#include "protocol/replication_rules.h"
 
 namespace pairstore {
 
@@ -124,20 +123,6 @@ std::vector<std::reference_wrapper<const Volume>> AccessControl::list_controlled
     if (volume != nullptr && !volume->name().empty()) volumes.emplace_back(*volume);
   }
   return volumes;
-}
-
-Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
-  if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
-      command.has_close_session() || command.access().has_attach_volume() ||
-      command.access().has_release_claims() || command.access().has_resume_writes() ||
-      command.access().has_confirm_partner_path() || command.move().has_activate_import() ||
-      is_update_command(command.protection().replication())) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kPermissionDenied,
-      "command {} changes volumes or hosts, which needs the cluster file and not a host file",
-      static_cast<int>(command.operation_case()));
 }
 
 Status AccessControl::check_unused(const std::string& volume_name) const {

@@ -139,7 +139,6 @@ class AccessControl {
   // on that volume, even if its client ID is higher. Requires an open session.
   [[nodiscard]] Status check_incoming_follower(ClientId client_id,
                                                const proto::VolumeAccess& access) const;
-  static Status check_command(CredentialId credential_id, const proto::Command& command);
   // Fails if the volume has a writer.
   [[nodiscard]] Status check_detached(const std::string& volume_name) const;
   // Also fails if the volume has a persistent reservation, whose holder need not be attached.

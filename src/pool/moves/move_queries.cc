@@ -415,7 +415,8 @@ void add_move_paths(const PoolState& state, CredentialId credential_id, bool is_
   // A volume that is activated between two pages is then in at least one of them.
   if (!is_first_page) return;
   for (const auto& [volume_id, standby] : access.get_standby_mappings(host->name())) {
-    *result.add_standby_mappings() = standby;
+    // The ID would let the host activate the import before the commit.
+    (*result.add_standby_mappings() = standby).clear_move_id();
   }
 }
 

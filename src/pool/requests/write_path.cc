@@ -4,6 +4,7 @@
 #include "base/streaming_copy.h"
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
+#include "pool/access/host_guard.h"
 #include "pool/replicas/replica_placement.h"
 #include "pool/requests/mapping_limit.h"
 #include "pool/state/discardable_luns.h"
@@ -265,7 +266,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
                                            payload.size())});
     return AdmissionResult::kAdmitted;
   }
-  Status status = AccessControl::check_command(context.credential_id, *host_command);
+  Status status = check_sender_command(state_, context.credential_id, *host_command);
   if (status) status = check_feature_level(*host_command);
   if (status) status = exports_.check_command(*host_command);
   if (status) status = protection_.check_command(*host_command);
