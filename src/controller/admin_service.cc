@@ -140,8 +140,14 @@ proto::PoolStatus AdminService::get_status() const {
 bool AdminService::is_key_rotation_pending() const {
   const MasterKeys& keys = coordinator_.get_master_keys();
   const std::string& wrapped_key = coordinator_.get_record().wrapped_pool_key();
-  return !keys.earlier.empty() && !wrapped_key.empty() &&
-         (options_.has_new_key_file() || !unwrap_pool_key(wrapped_key, keys.newest));
+  if (wrapped_key.empty()) return false;
+  const auto unlocks_pool = [&wrapped_key](const std::string& master_key) {
+    return unwrap_pool_key(wrapped_key, master_key).has_value();
+  };
+  if (options_.get_stored_keys && std::ranges::none_of(options_.get_stored_keys(), unlocks_pool)) {
+    return true;
+  }
+  return !keys.earlier.empty() && (options_.has_new_key_file() || !unlocks_pool(keys.newest));
 }
 
 Status AdminService::reload_keys() {

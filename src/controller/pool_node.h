@@ -42,6 +42,8 @@ struct PoolNodeOptions {
   std::function<Result<std::vector<std::string>>()> load_master_keys = [] {
     return std::vector<std::string>();
   };
+  // Optional. Returns the keys that a restart would find, without blocking.
+  std::function<std::vector<std::string>()> get_stored_keys;
   std::function<bool()> has_new_key_file = [] { return false; };
   // Reads the audit log of the process without blocking the loop.
   std::function<Task<Result<proto::AuditRecords>>(proto::AuditQuery)> read_audit_log =

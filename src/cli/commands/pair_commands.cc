@@ -8,11 +8,13 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "manager/admin/journal_resize.h"
+#include "manager/admin/member_pairs.h"
 #include "manager/admin/rolling_restart.h"
 
 namespace pairstore {
 namespace {
 
+constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
 constexpr uint32_t kDefaultConcurrentPairCount = 4;  // With --all.
 
 struct PairArguments {
@@ -62,6 +64,13 @@ Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime
   const auto first_pools =
       find_pair_pools(config, arguments->name.empty() ? config.pairs[0].name : arguments->name);
   if (!first_pools) co_return forward_error(first_pools);
+  const Status completeness =
+      co_await check_cluster_file_is_complete(runtime, config, kMembershipTimeout);
+  // The restart reports an offline pool, and the manager of an earlier release relays no such
+  // query.
+  if (!completeness && completeness.error().code == ErrorCode::kFailedPrecondition) {
+    co_return completeness;
+  }
   std::vector<std::vector<PoolLocator>> pairs;
   for (const PairConfig& pair : std::span(config.pairs).subspan(first_pools->front().pair_index)) {
     pairs.push_back(*find_pair_pools(config, pair.name));

@@ -16,6 +16,7 @@
 #include "daemon/nodes/controller_restart.h"
 #include "daemon/nodes/cuttable_network.h"
 #include "daemon/nodes/journal_file.h"
+#include "daemon/nodes/key_file_monitor.h"
 #include "daemon/nodes/process_monitor.h"
 #include "daemon/nodes/status_page.h"
 #include "daemon/portal/portal_takeover.h"
@@ -140,6 +141,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
   journal_file.prepare_resize();
 
   cluster = resolve_target_addresses(std::move(cluster), *node);
+  KeyFileMonitor key_files(cluster);
   std::shared_ptr<SharedThreads> threads;
   std::vector<ControllerLoop> loops(node->pool_count);
   const absl::Cleanup shut_down_after_startup_error = [&loops] {
@@ -172,7 +174,8 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
                       .controller_index = node->node_index,
                       .incarnation = incarnation,
                       .master_key = *master_key,
-                      .load_master_keys = std::bind_front(load_master_keys, std::cref(cluster)),
+                      .load_master_keys = std::bind_front(&KeyFileMonitor::load_keys, &key_files),
+                      .get_stored_keys = std::bind_front(&KeyFileMonitor::get_keys, &key_files),
                       .has_new_key_file =
                           [path = get_new_key_path(cluster)] {
                             std::error_code error;

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "manager/admin/admin_client.h"
+#include "manager/admin/member_pairs.h"
 #include "protocol/api/api_client.h"
 #include "runtime/blocking_call.h"
 #include "telemetry/audit/audit_log.h"
@@ -13,6 +14,7 @@ namespace {
 
 // A node may read 2 GiB.
 constexpr Duration kAuditReadTimeout = std::chrono::seconds(10);
+constexpr Duration kAuditMembershipTimeout = std::chrono::seconds(1);
 
 Result<int64_t> parse_time_parameter(const std::string& name, const std::string& text) {
   absl::Time time = absl::UnixEpoch();
@@ -113,16 +115,20 @@ Task<Result<Json>> fetch_audit_report(Runtime& runtime, const ClusterConfig& clu
                            fetch_controller_records(runtime, pool, index, query));
     }
   }
+  const Task<Status> check =
+      check_cluster_file_is_complete(runtime, cluster, kAuditMembershipTimeout);
   std::vector<Json> records;
   Json errors = Json::array();
-  // Before it, the result would have the records of only some nodes.
+  // Before it, the result would have the records of only some nodes. The next page ends before it,
+  // so this one has all records of that time, even beyond the limit.
   std::string complete_time;
   const auto sort_and_truncate = [&] {
     std::ranges::stable_sort(records, {}, get_record_time);
-    if (records.size() > query.limit()) {
-      records.erase(records.begin(), records.end() - query.limit());
-      complete_time = std::max(complete_time, get_record_time(records.front()));
-    }
+    if (records.size() <= query.limit()) return;
+    const std::string first_time = get_record_time(*(records.end() - query.limit()));
+    const auto first = std::ranges::lower_bound(records, first_time, {}, get_record_time);
+    if (first != records.begin()) complete_time = std::max(complete_time, first_time);
+    records.erase(records.begin(), first);
   };
   for (auto& fetch : fetches) {
     Result<Json> part = co_await fetch.second;
@@ -137,6 +143,11 @@ Task<Result<Json>> fetch_audit_report(Runtime& runtime, const ClusterConfig& clu
     }
     std::move(added.begin(), added.end(), std::back_inserter(records));
     sort_and_truncate();
+  }
+  // The log is needed most while no pool answers.
+  const Status completeness = co_await check;
+  if (!completeness && completeness.error().code == ErrorCode::kFailedPrecondition) {
+    errors.push_back("records are missing: " + completeness.error().message);
   }
   std::erase_if(records,
                 [&](const Json& record) { return get_record_time(record) < complete_time; });

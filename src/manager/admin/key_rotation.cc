@@ -3,6 +3,7 @@
 #include "config/config_file.h"
 #include "config/topology.h"
 #include "manager/admin/admin_client.h"
+#include "manager/admin/member_pairs.h"
 #include "manager/admin/pool_view.h"
 #include "protocol/feature_level.h"
 #include "runtime/condition.h"
@@ -13,7 +14,8 @@ namespace {
 constexpr Duration kRotationRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kKeyRequestTimeout = std::chrono::seconds(5);
 
-// Fails unless the pool can be rewrapped now, or has no key.
+// Fails unless the pool can be rewrapped now. One that awaits its creation can be an existing pool
+// whose file systems are not mounted.
 Status check_pool_is_ready(const PoolView& view) {
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Result<proto::PoolStatus>& reply = view.replies[index];
@@ -23,7 +25,10 @@ Status check_pool_is_ready(const PoolView& view) {
                       "{} runs an earlier release, which could not unlock the pool; upgrade it",
                       view.get_controller_name(index));
   }
-  if (view.is_awaiting_creation()) return {};
+  if (view.is_awaiting_creation()) {
+    return make_error(ErrorCode::kUnavailable, "the pool is offline, or not created yet: {}",
+                      view.get_offline_reason());
+  }
   if (const std::string reason = view.get_offline_reason(); !reason.empty()) {
     return make_error(ErrorCode::kUnavailable, "the pool is offline: {}", reason);
   }
@@ -66,8 +71,9 @@ class KeyRotation {
     for (size_t index = 0; status && index < kControllerCount; ++index) {
       status = co_await reload_keys(view, index);
     }
+    if (!status || !rewraps_key) co_return status;
     const std::optional<size_t> owner_index = view.get_server_index();
-    if (!status || !rewraps_key || !owner_index) co_return status;
+    if (!owner_index) co_return make_error(ErrorCode::kUnavailable, "the owner does not answer");
     proto::AdminRequest request;
     request.mutable_rewrap_key()->set_key_fingerprint(fingerprint_);
     const auto reply =
@@ -111,6 +117,12 @@ Task<Status> rotate_master_key(Runtime& runtime, const ClusterConfig& cluster, D
     const Status status = co_await rotation.advance_pool(pool, /*rewraps_key=*/false);
     if (status) continue;
     co_return make_error(status.error().code, "no pool was changed: {}", status.error().message);
+  }
+  const Status completeness =
+      co_await check_cluster_file_is_complete(runtime, cluster, timeout, /*needs_every_pool=*/true);
+  if (!completeness) {
+    co_return make_error(completeness.error().code, "no pool was changed: {}",
+                         completeness.error().message);
   }
   if (!rotation.is_pending()) {
     co_return make_error(ErrorCode::kFailedPrecondition,

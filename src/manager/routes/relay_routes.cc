@@ -6,6 +6,7 @@
 #include "config/units.h"
 #include "manager/admin/admin_client.h"
 #include "manager/admin/mailbox_restoration.h"
+#include "manager/admin/member_pairs.h"
 #include "manager/admin/relay_client.h"
 #include "manager/pool_views.h"
 #include "manager/routes/route.h"
@@ -73,7 +74,8 @@ RequestPolicy get_call_policy(const LocatedCall& located) {
     case RelayedCall::kQuery:
       // The other selectors include the manager's records.
       if (const std::string& selector = call.query().volume_name();
-          !selector.starts_with('/') || selector == kHostRecordSelector) {
+          !selector.starts_with('/') || selector == kHostRecordSelector ||
+          selector == kMembershipSelector) {
         return {Role::kReadOnly};
       }
       break;
@@ -194,7 +196,9 @@ Task<RelayedResult> execute_call(Runtime& runtime, LocatedCall located) {
     auto state = co_await send_shelf_request(runtime, pool, call.node_index(), request);
     store_relayed_value(std::move(state), *result.mutable_shelf_state(), result);
   } else if (call.has_query()) {
-    const auto send = send_pool_query(runtime, pool, call.query(), timeout);
+    const bool is_for_membership = call.query().volume_name() == kMembershipSelector;
+    const auto send = is_for_membership ? fetch_membership_replica(runtime, pool, timeout)
+                                        : send_pool_query(runtime, pool, call.query(), timeout);
     auto contents = co_await send;
     store_relayed_value(std::move(contents), *result.mutable_query_result(), result);
   } else {

@@ -1,6 +1,7 @@
 #include "pool/encryption/pool_key.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
@@ -29,6 +30,10 @@ std::string normalize_master_key(std::string_view master_key) {
 std::vector<std::string> list_wrapping_keys(std::string_view master_key) {
   const std::string normalized = normalize_master_key(master_key);
   std::vector<std::string> keys = {normalized, std::string(master_key)};
+  if (normalized.contains('\n')) {  // The file's line ends may have been converted.
+    keys.push_back(absl::StrReplaceAll(normalized, {{"\r\n", "\n"}}));
+    keys.push_back(absl::StrReplaceAll(keys.back(), {{"\n", "\r\n"}}));
+  }
   for (const std::string& text : {normalized, absl::AsciiStrToUpper(normalized)}) {
     keys.push_back(text);
     std::ranges::move(list_marked_encodings(text), std::back_inserter(keys));

@@ -59,8 +59,10 @@ class AuditSelection {
   // of the clock can have put newer ones in front of it.
   bool add_line(std::string_view line) {
     if (!is_match(line)) return true;
-    if (std::cmp_equal(records_.lines_size(), std::min(query_.limit(), kMaxAuditRecordCount)) ||
-        size_bytes_ > kMaxAuditResultSize) {
+    const bool is_full = std::cmp_greater_equal(records_.lines_size(),
+                                                std::min(query_.limit(), kMaxAuditRecordCount)) ||
+                         size_bytes_ > kMaxAuditResultSize;
+    if (is_full && !continues_last_time(line)) {
       records_.set_is_truncated(true);
       return false;
     }
@@ -72,9 +74,19 @@ class AuditSelection {
   [[nodiscard]] const proto::AuditRecords& get_records() const { return records_; }
 
  private:
+  [[nodiscard]] std::string_view get_line_time(std::string_view line) const {
+    return line.substr(kTimePrefix.size(), since_.size());
+  }
+
+  // The next page ends before the time of this one's last line, so it would lack such a line.
+  [[nodiscard]] bool continues_last_time(std::string_view line) const {
+    return !records_.lines().empty() && size_bytes_ <= 2 * kMaxAuditResultSize &&
+           get_line_time(line) == get_line_time(*records_.lines().rbegin());
+  }
+
   [[nodiscard]] bool is_match(std::string_view line) const {
     if (!line.starts_with(kTimePrefix)) return false;
-    const std::string_view time = line.substr(kTimePrefix.size(), since_.size());
+    const std::string_view time = get_line_time(line);
     if (time < since_ || (query_.until_unix_microseconds() != 0 && time >= until_) ||
         !line.contains(query_.text())) {
       return false;
