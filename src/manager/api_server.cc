@@ -103,7 +103,9 @@ class Exchange {
           route_.describe_action(manager_, request_).substr(0, kMaxAuditedTextLength);
       const Json body = parse_json_object(response.body).value_or(Json::object());
       if (body.contains("node_error")) record["error"] = body["node_error"];
-    } else if (principal_.role >= Role::kBackup) {
+    } else if (principal_.role >= Role::kBackup ||
+               (principal_.role == Role::kReadOnly &&
+                message_.body.size() <= kMaxAuditedCommandLength)) {
       record["body"] = mask_credentials(request_.body);
     }
     if (!request_.caller.command.empty()) {
@@ -129,8 +131,9 @@ class Exchange {
     if (principal_.role == Role::kAnonymous && route->required_role != Role::kAnonymous) {
       return refuse_token();
     }
+    const Status parsed = parse_request();  // The audit record of a refusal has the body too.
     Status status = check_role(request_, route->required_role);
-    if (status) status = parse_request();
+    if (status) status = parsed;
     if (!status) return forward_error(status);
     return execute_request(manager_, *route, request_);
   }
@@ -250,6 +253,8 @@ void ApiServer::add_metrics(MetricSet& metrics) const {
   metrics.add_counter("manager_lock_refusals_total",
                       "Requests of tokens that were refused because they endanger locked data.",
                       access.lock_refusal_count.load());
+  metrics.add_gauge("manager_etcd_full", "1 if etcd refuses changes because of its space quota.",
+                    manager_.unrecovered_store.is_full());
   metrics.add_gauge("manager_tokens", "Valid tokens.", access.valid_token_count.load());
   metrics.add_gauge("manager_expiring_tokens",
                     "Tokens that expire within 14 days, and were created for longer.",

@@ -203,6 +203,27 @@ Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, con
   return status ? host : forward_error(status);
 }
 
+Status HostRegistry::delete_hosts(std::span<const proto::HostRecord> hosts, Duration timeout) {
+  Status first_error;
+  for (const proto::HostRecord& host : hosts) {
+    const auto mark_deleted = [&host](proto::HostRecord& current) {
+      if (current.registration_id() == host.registration_id()) mark_host_deleted(current);
+      return Status();
+    };
+    const auto deleted = commit_update(host.name(), mark_deleted, "", timeout);
+    if (!deleted && first_error) first_error = forward_error(deleted);
+  }
+  if (!hosts.empty()) std::ignore = update_replicas({}, std::min(kShortTimeout, timeout));
+  return first_error;
+}
+
+Status HostRegistry::confirm_hosts(Duration timeout) {
+  const Status status = synchronize_pools(timeout);
+  const auto membership = status ? catalog_.read_membership() : forward_error(status);
+  if (!membership) return forward_error(membership);
+  return wait_for_checkpoints(pools_, membership->list_member_pools(), timeout);
+}
+
 Result<proto::HostRecord> HostRegistry::commit_update(const std::string& name, const Update& update,
                                                       const std::string& request_id,
                                                       Duration timeout) {

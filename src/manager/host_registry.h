@@ -29,6 +29,11 @@ class HostRegistry {
   // non-empty request_id has stored its result. A revocation also waits for the pools' checkpoints.
   Result<proto::HostRecord> update_host(const std::string& name, const Update& update,
                                         const std::string& request_id, Duration timeout);
+  // Deletes each of hosts that still has its registration_id, and then tells all pools that answer
+  // promptly. synchronize_if_pending() tells the others.
+  Status delete_hosts(std::span<const proto::HostRecord> hosts, Duration timeout);
+  // Succeeds once every pool has checkpointed every record.
+  Status confirm_hosts(Duration timeout);
 
   // Fails unless every pool stores the fields of feature level 3. A record that a pool refuses
   // would fail every later synchronization. consequence is for the error message.

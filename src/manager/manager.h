@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/access/access_metrics.h"
+#include "manager/access/known_revocations.h"
 #include "manager/catalog/change_executor.h"
 #include "manager/host_registry.h"
 #include "manager/known_pools.h"
@@ -19,6 +20,7 @@ struct Manager {
           std::unique_ptr<UringRuntime> runtime, const std::string& directory = "")
       : cluster_file(std::move(config)),
         known_pools(directory),
+        known_revocations(directory),
         pools(std::move(runtime), std::bind_front(&KnownPools::add_pool, &known_pools)),
         unrecovered_store(*key_value_store),
         // Without managers, the store is new and private to one command.
@@ -30,6 +32,7 @@ struct Manager {
 
   ClusterFile cluster_file;
   KnownPools known_pools;
+  KnownRevocations known_revocations;
   PoolGateway pools;
   // Can be outdated, but is readable while no pool exists. store owns it.
   KeyValueStore& unrecovered_store;

@@ -69,8 +69,11 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
             });
   start_job("synchronize the records", std::chrono::minutes(1), [&manager] {
     const Status status = manager.records.synchronize_pools(kPoolTimeout);
-    return status ? publish_revocations(manager, kPoolTimeout) : status;
+    const Status published = publish_revocations(manager, kPoolTimeout);
+    return status ? published : status;
   });
+  start_job("remember the revoked tokens", kShortInterval,
+            [&manager] { return synchronize_known_revocations(manager); });
   start_job("delete the hosts of revoked and expired tokens", kShortInterval,
             [&manager] { return maintain_tokens(manager, kPoolTimeout); });
   start_job("renew the change counter of a new membership", kShortInterval,

@@ -4,7 +4,8 @@ import pytest
 
 from cluster.test_inventory import get_mappings, list_names, run_lines
 from harness.cluster import REPOSITORY_ROOT
-from harness.hosts import register_host
+from harness.gateway import Gateway
+from harness.hosts import get_host_view, register_host
 from harness.journal_loss import stop_controllers
 from harness.tokens import create_operator
 
@@ -87,6 +88,28 @@ def test_host_that_leaves_its_group_keeps_the_mapping_that_the_file_gives_it(clu
     assert apply_text(cluster, text, *ALL_KINDS).stdout == ""
 
 
+@pytest.mark.parametrize("options", [(), ALL_KINDS], ids=["default", "prune"])
+@pytest.mark.parametrize("group, mapping", [("east", 'host_group = "east"'), ("", 'host = "db1"'),
+                                            ("pharmacy", 'host = "db1"')])
+def test_host_that_keeps_a_volume_is_not_fenced(cluster, options, group, mapping):
+    template = """
+        hosts = [{ name = "db1", group = "%s" }, { name = "db2", group = "pharmacy" }]
+        volumes = [{ name = "data", size = "1M", mappings = [{ %s }] },
+                   { name = "log", size = "1M", mappings = [{ host_group = "pharmacy" }] }]
+    """
+    apply_text(cluster, template % ("pharmacy", 'host_group = "pharmacy"'))
+    host = get_host_view(cluster, "db1")
+    cluster.run("host", "export", "db1", "--output", host.host_file)
+    with Gateway(host, ["data"]) as gateway:
+        handle = gateway.connect("data")
+        handle.pwrite(bytes(512), 0)
+        apply_text(cluster, template % (group, mapping), *options)
+        handle.pwrite(bytes(512), 0)
+    assert set(get_mappings(cluster, "data")) == ({"db1"} if options else {"db1", "db2"})
+    assert ("db1" in get_mappings(cluster, "log")) == (group == "pharmacy")
+    assert apply_text(cluster, template % (group, mapping), *options).stdout == ""
+
+
 def test_refused_schedule_leaves_the_former_one(cluster):
     apply_text(cluster, EXAMPLE)
     result = apply_text(cluster, edit_example(('every = "1h"', 'every = "1s"')), expected_status=1)
@@ -122,6 +145,9 @@ def test_invalid_file_changes_nothing(cluster):
         ((valid, ("keep = 48", "keep = 48\nvolumes = ['log']")), "either group or volumes"),
         ((valid, ("read_only = true", "read_only = 'no'")), "neither true nor false"),
         ((valid, ('"east"', '"a b"')), "label 'site'"),
+        ((valid, ("weight = 400", "weight = 20000")), "not between 1 and 10000"),
+        ((valid, ("iops = 20000", 'controller = "pair9-a"'), (', "log"]', "]")), "pair9-a"),
+        ((valid, ('"db2"', '"remote.db2"')), "reserved"),
         ((valid, ("[[groups]]", "[[groups]")), "invalid TOML"),
     ]:
         error = apply_text(cluster, edit_example(*replacements), expected_status=1).stderr

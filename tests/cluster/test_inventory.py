@@ -1,6 +1,7 @@
 """Labels, filters, pages, host groups and renames."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -171,3 +172,23 @@ def test_moving_volume_keeps_its_name(cluster):
     cluster.run(*"volume move data --to pair0-b --no-wait --max-bandwidth 4K".split())
     assert "is moving" in get_error(cluster, "volume rename data other")
     run_lines(cluster, "move cancel data", "volume rename data other")
+
+
+def test_group_changes_of_hosts_and_volumes_run_concurrently(cluster):
+    volumes = [cluster.create_volume(f"data{index}", "1M") for index in range(12)]
+    register_host(cluster, "db1")
+    register_host(cluster, "db2")
+    cluster.run("host", "set-group", "db1", "databases")
+    api = ApiClient(cluster)
+
+    def change_volumes(method):
+        for volume in reversed(volumes):
+            api.send_request(method, f"/v1/volumes/{volume}/host-groups/databases")
+
+    change_volumes("PUT")
+    with ThreadPoolExecutor() as executor:
+        for group, method in [("databases", "DELETE"), ("", "PUT")] * 2:
+            change = executor.submit(change_volumes, method)
+            api.send_request("PUT", "/v1/hosts/db2/group", {"group": group})
+            change.result()
+            assert list_names(cluster, "volume", "--host db2") == []

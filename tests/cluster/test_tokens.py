@@ -333,3 +333,14 @@ def test_names_that_would_keep_a_token_from_attaching_are_refused(cluster):
     for arguments in (("token", "create", "m" * 58, "--role", "backup"),
                       ("host", "create", "token.alice", "--output", cluster.directory / "host")):
         assert "invalid" in cluster.run(*arguments, expected_status=1).stderr
+
+
+def test_backup_role_deletes_no_snapshot_of_a_schedule(cluster):
+    backup = create_operator(cluster, "backup")
+    cluster.create_volume("data", "1M")
+    cluster.run(*"schedule create rarely --volume data --every 1000h --keep 1".split())
+    snapshot = wait_until(lambda: cluster.run_json("snapshot", "list")["snapshots"])[0]
+    name = f"data@{snapshot['name']}"
+    assert "needs the role operator" in backup.run("snapshot", "delete", name,
+                                                   expected_status=1).stderr
+    create_operator(cluster, "operator").run("snapshot", "delete", name)

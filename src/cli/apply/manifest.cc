@@ -131,6 +131,11 @@ void read_manifest_volume(TableReader& table, Json& volume) {
   copy_member(table, "iops", parse_limit_value<parse_count>, limits);
   copy_member(table, "bandwidth", parse_limit_value<parse_bandwidth>, limits, "bytes_per_second");
   copy_member(table, "weight", parse_count, limits);
+  if (const auto weight = limits.value("weight", kDefaultVolumeWeight);
+      weight == 0 || weight > kMaxVolumeWeight) {
+    table.report_error("weight",
+                       fmt::format("{} is not between 1 and {}", weight, kMaxVolumeWeight));
+  }
   volume["limits"] = limits;
   copy_labels(table, volume);
   volume["hosts"] = Json::array();

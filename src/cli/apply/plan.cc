@@ -4,6 +4,7 @@
 
 #include "cli/output.h"
 #include "config/units.h"
+#include "manager/access/reserved_hosts.h"
 #include "protocol/api/messages.h"
 #include "protocol/host_rules.h"
 #include "protocol/replication_rules.h"
@@ -152,6 +153,61 @@ class Planner {
              make_resource_path(kind + "s", name, "/labels"), {{"labels", changes}});
   }
 
+  static bool has_mapping(const Json& volume, const char* kind, const std::string& name) {
+    const auto has_name = [&name](const Json& mapping) { return mapping["name"] == name; };
+    return volume.contains(kind) && std::ranges::any_of(volume[kind], has_name);
+  }
+
+  void plan_unmapping(const std::string& volume_name, const std::string& host_name) {
+    if (!unmappings_.emplace(volume_name, host_name).second) return;
+    add_step(
+        fmt::format("unmap {} from host {}", volume_name, host_name), "DELETE",
+        make_resource_path("volumes", volume_name, "/hosts/" + encode_path_segment(host_name)));
+  }
+
+  // An unmapping fences the host. So if it keeps a volume of its former group in another way, this
+  // unmaps the others, and returns true: the change of the group must then unmap nothing.
+  bool plan_lost_volumes(const std::string& host_name, const std::string& former_group) {
+    const std::string group = get_group_name(host_name);
+    NameSet lost_names;
+    bool keeps_volume = false;
+    for (const auto& [name, current] : cluster_.volumes) {
+      if (!has_mapping(current, "host_groups", former_group) ||
+          !has_mapping(current, "hosts", host_name) || has_mapping(current, "host_groups", group)) {
+        continue;
+      }
+      const Json volume = find_object(volumes_, name);
+      if (has_mapping(volume, "hosts", host_name) || has_mapping(volume, "host_groups", group)) {
+        keeps_volume = true;
+      } else {
+        lost_names.insert(name);
+      }
+    }
+    if (!keeps_volume) return false;
+    for (const std::string& name : lost_names) plan_unmapping(name, host_name);
+    return true;
+  }
+
+  // The same for a volume that loses a host group, of which some host keeps it by name.
+  void plan_group_unmapping(const Json& volume, const Json& current, const std::string& group) {
+    const std::string name = volume["name"];
+    const NameSet members = group_members_.contains(group) ? group_members_.at(group) : NameSet();
+    const auto is_kept = [&](const std::string& host) {
+      return has_mapping(volume, "hosts", host);
+    };
+    Json body = Json::object();
+    if (std::ranges::any_of(members, is_kept)) body["keep_mappings"] = true;
+    for (const std::string& host : members) {
+      // A host that joins the group in an earlier step has got the volume there.
+      const bool is_mapped = has_mapping(current, "hosts", host) ||
+                             find_object(cluster_.hosts, host).value("group", "") != group;
+      if (!body.empty() && is_mapped && !is_kept(host)) plan_unmapping(name, host);
+    }
+    add_step(fmt::format("unmap {} from host group {}", name, group), "DELETE",
+             make_resource_path("volumes", name, "/host-groups/" + encode_path_segment(group)),
+             body);
+  }
+
   void plan_host(const Json& host) {
     const std::string name = host["name"];
     const Json current = find_object(cluster_.hosts, name);
@@ -159,6 +215,9 @@ class Planner {
         host, current,
         {"nqn", "iqns", "allow_nqn_alone", "require_tls", "allow_multiple_addresses"});
     if (current.empty()) {
+      if (const Status status = check_unreserved_host_name(name); !status) {
+        add_error(status.error().message);
+      }
       changes["name"] = name;
       add_step("create host " + name, "POST", "/v1/hosts", changes);
     } else if (!changes.empty()) {
@@ -166,6 +225,7 @@ class Planner {
                make_resource_path("hosts", name), changes);
     }
     if (changes = select_changes(host, current, {"group"}); !changes.empty()) {
+      if (plan_lost_volumes(name, current.value("group", ""))) changes["keep_mappings"] = true;
       add_step(fmt::format("set the group of host {} to {}", name, changes["group"].dump()), "PUT",
                make_resource_path("hosts", name, "/group"), changes);
     }
@@ -182,6 +242,12 @@ class Planner {
       body["beside"] = anchor->second;
     } else if (controllers_.contains(representative)) {
       body["controller"] = controllers_.at(representative);
+    }
+    if (body.contains("controller") && !cluster_.placement_names.contains(body["controller"])) {
+      add_error(
+          fmt::format("'{}' has the controller {}, which is no pair, controller or pool of the "
+                      "cluster file",
+                      name, body["controller"].dump()));
     }
     add_step(fmt::format("create volume {} of {}", name, format_size(volume["size_bytes"])), "POST",
              "/v1/volumes", body);
@@ -245,12 +311,9 @@ class Planner {
              select_changes(mapping, mappings.at(target), {"read_only", "allow_duplicate_writes"})
                  .empty();
     };
-    NameSet unmapped_groups;
     for (const auto& [group, mapping] : current_groups) {
       if (groups.contains(group) || !should_prune("mappings")) continue;
-      add_step(fmt::format("unmap {} from host group {}", name, group), "DELETE",
-               make_path("/host-groups/", group));
-      unmapped_groups.insert(group);
+      plan_group_unmapping(volume, current, group);
     }
     for (const auto& [group, mapping] : groups) {
       if (!group_members_.contains(group)) {
@@ -269,13 +332,12 @@ class Planner {
       if (groups.contains(get_group_name(host))) {
         add_error(fmt::format("'{}' is mapped both to the host '{}' and to its group", name, host));
       }
-      // A step above may have unmapped it, with its present or its former group.
-      const std::string former_group = find_object(cluster_.hosts, host).value("group", "");
-      const bool has_left =
-          former_group != get_group_name(host) && current_groups.contains(former_group);
+      // A step above that changes its group may have given it the group's options.
+      const std::string group = get_group_name(host);
+      const bool has_joined = current_groups.contains(group) &&
+                              find_object(cluster_.hosts, host).value("group", "") != group;
       plan_mapping("/hosts/", "host", mapping,
-                   is_mapped(current_hosts, host, mapping) && !has_left &&
-                       !unmapped_groups.contains(get_group_name(host)));
+                   is_mapped(current_hosts, host, mapping) && !has_joined);
     }
     for (const auto& [host, mapping] : current_hosts) {
       const std::string group = get_group_name(host);
@@ -283,8 +345,7 @@ class Planner {
           host.starts_with(kTokenHostPrefix) || !should_prune("mappings")) {
         continue;
       }
-      add_step(fmt::format("unmap {} from host {}", name, host), "DELETE",
-               make_path("/hosts/", host));
+      plan_unmapping(name, host);
     }
   }
 
@@ -376,6 +437,7 @@ class Planner {
   // By representative: a volume that exists by then, and the home owner that the manifest asks for.
   std::map<std::string, std::string> anchors_;
   std::map<std::string, std::string> controllers_;
+  std::set<std::pair<std::string, std::string>> unmappings_;  // Volume and host names.
   std::vector<Error> errors_;
   Plan plan_;
 };

@@ -16,6 +16,8 @@ struct ClusterObjects {
   Objects volumes;
   Objects groups;
   Objects schedules;
+  // What the member "controller" of a new volume can name.
+  std::set<std::string> placement_names;
 };
 
 struct PlanStep {

@@ -2,6 +2,7 @@
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "config/topology.h"
 
 namespace pairstore {
 namespace {
@@ -15,6 +16,10 @@ struct ApplyArguments {
 // An object of a pool that does not answer would pass for a missing one.
 Result<ClusterObjects> fetch_cluster_objects(const ApiCaller& api) {
   ClusterObjects cluster;
+  for (const PoolLocator& pool : list_pools(api.config)) {
+    cluster.placement_names.insert(
+        {pool.get_pair().name, get_home_owner(pool), pool.get_pool().name});
+  }
   for (const auto& [collection, objects] :
        {std::pair("hosts", &cluster.hosts), std::pair("volumes", &cluster.volumes),
         std::pair("groups", &cluster.groups), std::pair("schedules", &cluster.schedules)}) {

@@ -155,9 +155,9 @@ void append_pool_notes(const Json& pool, Table& notes) {
   }
   if (pool.value("key_rotation_pending", false)) {
     add_note(
-        "A key rotation is unfinished: run `pairstore key rotate`, and then rename the new key "
-        "file "
-        "on every controller");
+        "A key rotation is unfinished, or a controller's key file does not unlock the pool: "
+        "restore "
+        "that file, or run `pairstore key rotate` and rename the new key file on every controller");
   }
   if (pool["full"].get<bool>() || pool["nearly_full"].get<bool>()) add_note(describe_space(pool));
   std::ranges::for_each(describe_late_protection(pool), add_note);
@@ -269,12 +269,19 @@ void append_version_note(const Json& report, Table& notes) {
                                           fmt::join(versions, " and "))});
 }
 
+void append_catalog_notes(const Json& report, Table& notes) {
+  for (const Json& node : report["managers"]) {
+    if (node["catalog_problem"] != "") notes.push_back({node["name"], node["catalog_problem"]});
+  }
+}
+
 void print_report(const Json& report) {
   const Table nodes = make_node_table(report);
   Table pools{{"POOL", "STATE", "HOME", "OWNER", "EPOCH", "MIRROR", "TAKEOVER", "JOURNAL", "USED"}};
   Table notes;
   append_node_notes(report, notes);
   append_version_note(report, notes);
+  append_catalog_notes(report, notes);
   for (const Json& pool : report["pools"]) {
     const bool has_usage = pool["state"] == "online" && !pool["owner_unreachable"].get<bool>();
     const bool has_record = pool["epoch"] != 0;

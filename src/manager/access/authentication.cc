@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cstring>
+
 #include "base/audit.h"
 #include "config/topology.h"
 #include "manager/access/revocation_witness.h"
@@ -61,6 +63,19 @@ ApiPrincipal match_token(VersionedRecords records, const std::string& name,
   return {name, record->role, record->get_id()};
 }
 
+// Like match_token(), for the newest records that the store and the pools can give.
+ApiPrincipal accept_token(const Manager& manager, VersionedRecords records, const std::string& name,
+                          const std::string& hash) {
+  for (auto& [key, record] : records) {
+    if (key.starts_with(kTokenPrefix) &&
+        manager.known_revocations.is_revoked(key.substr(std::strlen(kTokenPrefix)),
+                                             record.version())) {
+      record.clear_value();
+    }
+  }
+  return match_token(std::move(records), name, hash);
+}
+
 Result<ApiPrincipal> authenticate_with_catalog(Manager& manager, const std::string& name,
                                                const std::string& hash) {
   Result<VersionedRecords> records = read_token_chain(*manager.store, name);
@@ -75,7 +90,7 @@ Result<ApiPrincipal> authenticate_with_catalog(Manager& manager, const std::stri
   if (!has_restored) return forward_error(has_restored);
   if (*has_restored) records = read_token_chain(*manager.store, name);
   if (!records) return forward_error(records);
-  return match_token(*records, name, hash);
+  return accept_token(manager, *records, name, hash);
 }
 
 // Each member pool has every revocation that has succeeded. A removed pair's pools do not, but
@@ -94,7 +109,7 @@ Result<ApiPrincipal> authenticate_with_pools(Manager& manager, const std::string
         membership.get_state(pools[index].get_pair().name) == PairState::kActive) {
       // A pool can lack a new token.
       if (!records.contains(kTokenPrefix + name)) break;
-      return match_token(std::move(records), name, hash);
+      return accept_token(manager, std::move(records), name, hash);
     }
   }
   return std::unexpected(store_error);
@@ -128,7 +143,7 @@ Result<ApiPrincipal> authenticate_for_recovery(Manager& manager, const std::stri
   for (auto& [key, replica] : replicas.value_or(VersionedRecords())) {
     if (replica.version() > (*records)[key].version()) (*records)[key] = std::move(replica);
   }
-  return match_token(std::move(*records), name, hash);
+  return accept_token(manager, std::move(*records), name, hash);
 }
 
 Result<ApiPrincipal> authenticate_host(Manager& manager, const std::string& secret,

@@ -14,17 +14,27 @@ namespace {
 constexpr size_t kMaxPublishedRevocationCount = 8;
 constexpr Duration kPublicationRetryInterval = std::chrono::milliseconds(100);
 
+uint64_t compute_token_digest(const std::string& name) {
+  return XXH3_64bits(name.data(), name.size());
+}
+
 // Returns the version of each token that has ever existed, by name.
-Result<std::map<std::string, proto::TokenRevocation>> read_token_versions(KeyValueStore& store) {
+Result<std::map<std::string, uint64_t>> read_token_versions(KeyValueStore& store) {
   const Result<StoredValues> values = store.read_prefix(std::string(kVersionPrefix) + kTokenPrefix);
   if (!values) return forward_error(values);
-  std::map<std::string, proto::TokenRevocation> versions;
+  std::map<std::string, uint64_t> versions;
   for (const auto& [name, stored] : *values) {
-    uint64_t version = 0;
-    if (!absl::SimpleAtoi(stored.value, &version)) continue;
-    versions[name].set_name_digest(XXH3_64bits(name.data(), name.size()));
-    versions[name].set_version(version);
+    if (uint64_t version = 0; absl::SimpleAtoi(stored.value, &version)) versions[name] = version;
   }
+  return versions;
+}
+
+Result<TokenRevocations> read_revocations(KeyValueStore& store) {
+  // In this order, a token that is created in between does not pass for a revoked one.
+  auto versions = read_token_versions(store);
+  const auto tokens = versions ? store.read_prefix(kTokenPrefix) : forward_error(versions);
+  if (!tokens) return forward_error(tokens);
+  std::erase_if(*versions, [&tokens](const auto& entry) { return tokens->contains(entry.first); });
   return versions;
 }
 
@@ -74,14 +84,13 @@ bool has_current_record(const PoolView& view) {
 }  // namespace
 
 Status publish_revocations(Manager& manager, Duration timeout) {
-  // In this order, a token that is created in between does not pass for a revoked one.
-  const auto versions = read_token_versions(*manager.store);
-  const auto tokens = versions ? manager.store->read_prefix(kTokenPrefix) : forward_error(versions);
-  const auto membership = tokens ? manager.catalog.read_membership() : forward_error(tokens);
+  const Result<TokenRevocations> stored = read_revocations(*manager.store);
+  const auto membership = stored ? manager.catalog.read_membership() : forward_error(stored);
   if (!membership) return forward_error(membership);
   std::vector<proto::TokenRevocation> revocations;
-  for (const auto& [name, version] : *versions) {
-    if (!tokens->contains(name)) revocations.push_back(version);
+  for (const auto& [name, version] : *stored) {
+    revocations.emplace_back().set_name_digest(compute_token_digest(name));
+    revocations.back().set_version(version);
   }
   if (revocations.empty()) return {};
   std::ranges::sort(revocations, std::greater(), &proto::TokenRevocation::version);
@@ -94,6 +103,23 @@ Status publish_revocations(Manager& manager, Duration timeout) {
   });
 }
 
+Status synchronize_known_revocations(Manager& manager) {
+  const Result<TokenRevocations> stored = read_revocations(manager.unrecovered_store);
+  if (!stored) return forward_error(stored);
+  const Status status = manager.known_revocations.add_revocations(*stored);
+  auto versions = read_token_versions(manager.unrecovered_store);
+  if (!versions) return forward_error(versions);
+  Result<proto::QueryResult> lost;
+  for (const auto& [name, version] : manager.known_revocations.list_revocations()) {
+    // After an emptied store has been restored, it has every token that can be accepted.
+    if (!versions->contains(name) || versions->at(name) >= version) continue;
+    proto::ManagerRecord& record = *lost->add_manager_records();
+    record.set_name(kTokenPrefix + name);
+    record.set_version(version);
+  }
+  return lost->manager_records().empty() ? status : manager.records.restore_records({&lost, 1});
+}
+
 Status check_store_has_revocations(Manager& manager, const std::vector<PoolLocator>& pools) {
   const auto views = fetch_pool_views(manager.pools, pools);
   const auto versions =
@@ -104,8 +130,9 @@ Status check_store_has_revocations(Manager& manager, const std::vector<PoolLocat
                       "no pool answers, nor do both controllers or two shelves of any pool");
   }
   std::map<uint64_t, uint64_t> stored_versions;  // By digest.
-  for (const auto& [name, token] : *versions)
-    stored_versions[token.name_digest()] = token.version();
+  for (const auto& [name, version] : *versions) {
+    stored_versions[compute_token_digest(name)] = version;
+  }
   for (const PoolView& view : *views) {
     for (const proto::TokenRevocation& revocation : view.record.token_revocations()) {
       if (revocation.version() <= stored_versions[revocation.name_digest()]) continue;

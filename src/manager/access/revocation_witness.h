@@ -14,4 +14,7 @@ Status publish_revocations(Manager& manager, Duration timeout);
 // of them lists. Does not wait for the store to catch up.
 Status check_store_has_revocations(Manager& manager, const std::vector<PoolLocator>& pools);
 
+// Adds the store's revocations to Manager::known_revocations, and restores those that it has lost.
+Status synchronize_known_revocations(Manager& manager);
+
 }  // namespace pairstore

@@ -19,15 +19,6 @@ uint64_t make_registration_id(const std::string& token_id) {
          std::stoull(hash_token(token_id).substr(0, 8), nullptr, 16);
 }
 
-Status delete_token_host(Manager& manager, const proto::HostRecord& host, Duration timeout) {
-  const auto mark_deleted = [&host](proto::HostRecord& current) {
-    if (current.registration_id() == host.registration_id()) mark_host_deleted(current);
-    return Status();
-  };
-  const auto deleted = manager.hosts.update_host(host.name(), mark_deleted, "", timeout);
-  return deleted ? Status() : forward_error(deleted);
-}
-
 void update_token_metrics(const TokenRecords& tokens, AccessMetrics& metrics) {
   const int64_t warning_time = absl::ToUnixSeconds(absl::Now()) + kExpiryWarningSeconds;
   metrics.valid_token_count = tokens.size();
@@ -51,8 +42,9 @@ Result<proto::HostRecord> register_token_host(Manager& manager, const ApiRequest
   Result<proto::HostRecord> host = manager.hosts.find_host(name, request.timeout);
   if (host && host->registration_id() == registration_id) return host;
   if (host && is_token_host(*host)) {
-    // It belongs to an earlier token of this name. The deletion removes its mappings.
-    const Status status = delete_token_host(manager, *host, request.timeout);
+    // It belongs to an earlier token of this name. A pool removes its mappings when it gets the
+    // deletion or the new registration.
+    const Status status = manager.hosts.delete_hosts({&*host, 1}, request.timeout);
     if (!status) return forward_error(status);
   }
   const auto create = [&](proto::HostRecord& record) -> Status {
@@ -76,18 +68,17 @@ Status maintain_tokens(Manager& manager, Duration timeout) {
   if (!tokens) return forward_error(tokens);
   std::erase_if(*tokens, [](const auto& entry) { return entry.second.has_expired(); });
   update_token_metrics(*tokens, manager.access_metrics);
-  Status first_error;
+  std::vector<proto::HostRecord> ended_hosts;
   for (const auto& [name, host] : *hosts) {
     if (!is_token_host(host)) continue;
     const auto token = tokens->find(name.substr(kTokenHostPrefix.size()));
-    if (token != tokens->end() &&
-        make_registration_id(token->second.get_id()) == host.registration_id()) {
-      continue;
+    // Release 0.2.0 let an operator give the host an NQN or an IQN.
+    if (token == tokens->end() || can_be_stock_host(host) ||
+        make_registration_id(token->second.get_id()) != host.registration_id()) {
+      ended_hosts.push_back(host);
     }
-    const Status status = delete_token_host(manager, host, timeout);
-    if (first_error) first_error = status;
   }
-  return first_error;
+  return manager.hosts.delete_hosts(ended_hosts, timeout);
 }
 
 }  // namespace pairstore

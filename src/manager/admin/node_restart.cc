@@ -108,13 +108,18 @@ Json encode_process_status(const std::string& node_name, const proto::ProcessSta
           {"restart_failure", status.restart_failure()}};
 }
 
+Result<Json> fetch_manager_description(const ClusterConfig& config, const ManagerConfig& manager,
+                                       Duration timeout) {
+  Result<Json> response = send_manager_request(config, manager, {.path = "/v1/process"}, timeout);
+  if (!response && response.error().code == ErrorCode::kNotFound) return Json::object();
+  return response;
+}
+
 ProcessResult fetch_manager_status(const ClusterConfig& config, const ManagerConfig& manager,
                                    Duration timeout) {
-  const Result<Json> response =
-      send_manager_request(config, manager, {.path = "/v1/process"}, timeout);
-  proto::ProcessStatus status;
-  if (!response && response.error().code == ErrorCode::kNotFound) return status;
+  const Result<Json> response = fetch_manager_description(config, manager, timeout);
   if (!response) return forward_error(response);
+  proto::ProcessStatus status;
   status.set_version(response->value("version", ""));
   status.set_start_id(std::strtoull(response->value("start_id", "").c_str(), nullptr, 16));
   status.set_failed_restart_count(response->value("failed_restart_count", uint64_t{0}));

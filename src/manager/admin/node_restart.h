@@ -30,7 +30,9 @@ Task<Result<proto::ProcessStatus>> restart_node(Clock& clock, NodeProcess node, 
 
 // The response of GET /v1/process.
 Json encode_process_status(const std::string& node_name, const proto::ProcessStatus& status);
-// Blocks for up to timeout.
+// Both block for up to timeout. The description is that response, or empty for an earlier release.
+Result<Json> fetch_manager_description(const ClusterConfig& config, const ManagerConfig& manager,
+                                       Duration timeout);
 Result<proto::ProcessStatus> fetch_manager_status(const ClusterConfig& config,
                                                   const ManagerConfig& manager, Duration timeout);
 

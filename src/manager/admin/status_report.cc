@@ -260,19 +260,20 @@ Json describe_pool(const PoolView& view) {
 }  // namespace
 
 Json describe_managers(const ClusterConfig& config, Duration timeout) {
-  std::vector<std::future<Result<proto::ProcessStatus>>> requests;
+  std::vector<std::future<Result<Json>>> requests;
   requests.reserve(config.managers.size());
   for (const ManagerConfig& manager : config.managers) {
-    requests.push_back(std::async(std::launch::async, fetch_manager_status, std::cref(config),
+    requests.push_back(std::async(std::launch::async, fetch_manager_description, std::cref(config),
                                   std::cref(manager), timeout));
   }
   Json managers = Json::array();
   for (size_t index = 0; index < requests.size(); ++index) {
-    const Result<proto::ProcessStatus> process = requests[index].get();
+    const Result<Json> process = requests[index].get();
     managers.push_back({{"name", config.managers[index].name},
                         {"state", format_state(process.has_value())},
-                        {"version", format_version(process ? process->version() : "")},
-                        {"reason", process ? "" : process.error().message}});
+                        {"version", format_version(process ? process->value("version", "") : "")},
+                        {"reason", process ? "" : process.error().message},
+                        {"catalog_problem", process ? process->value("catalog_problem", "") : ""}});
   }
   return managers;
 }

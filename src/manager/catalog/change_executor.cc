@@ -268,6 +268,11 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
                                              const LocatedFamily& target, Duration timeout) {
   proto::Command command = change.command;
   if (change.on_target) change.on_target(target.pool);
+  if (change.prepare_command) {
+    const Result<bool> is_needed = change.prepare_command(target, command);
+    if (!is_needed) return forward_error(is_needed);
+    if (!*is_needed) return true;
+  }
   command.set_expected_catalog_generation(target.contents.catalog_generation());
   if (!target.contents.stores_protection()) {
     if (Status status = remove_fifth_level_options(target.pool, command); !status)

@@ -18,6 +18,10 @@ struct Change {
       choose_pool;
   // Optional. Gets the pool of each attempt.
   std::function<void(const PoolLocator&)> on_target;
+  // Optional. Completes the command of each attempt from the pool's state, or returns false if that
+  // needs no change. The pool refuses the command if it has been fenced since it reported the
+  // state.
+  std::function<Result<bool>(const LocatedFamily&, proto::Command&)> prepare_command;
 };
 
 // Applies each change in three steps: an intent record, which locks the volume's name, the pool

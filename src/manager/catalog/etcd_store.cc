@@ -15,6 +15,8 @@ namespace {
 // The number is the version of the catalog's format.
 constexpr std::string_view kRootPrefix = "/pairstore/1/";
 constexpr const char* kProbeKey = "probe";
+// etcd's ErrGRPCNoSpace, whose gRPC code also stands for too many requests.
+constexpr const char* kQuotaErrorText = "database space exceeded";
 constexpr Duration kMemberTimeout = std::chrono::seconds(4);
 // Members are tried in turn for this long, which outlasts an election.
 constexpr Duration kRetryPeriod = std::chrono::seconds(5);
@@ -127,10 +129,13 @@ class EtcdStore final : public KeyValueStore {
     }
     const auto reply = send_transaction(request, transaction.expected_interruption_count);
     if (!reply) return forward_error(reply);
+    const auto is_put = [](const auto& write) { return write.second.has_value(); };
+    if (std::ranges::any_of(transaction.writes, is_put)) is_full_ = false;
     return reply->has_succeeded;
   }
 
   [[nodiscard]] uint64_t get_interruption_count() const override { return interruption_count_; }
+  [[nodiscard]] bool is_full() const override { return is_full_; }
 
  private:
   Result<TransactionReply> send_transaction(
@@ -147,6 +152,11 @@ class EtcdStore final : public KeyValueStore {
       const Status verified = verify_member(index);
       Result<TransactionReply> reply =
           verified ? send_to_member(index, body) : forward_error(verified);
+      // The alarm applies to every member. An earlier attempt may have been applied.
+      if (!reply && reply.error().code == ErrorCode::kNoSpace) {
+        is_full_ = true;
+        return make_error(ErrorCode::kUnavailable, "{}", kFullStoreMessage);
+      }
       detect_interruption(reply, previous_revision);
       if (reply) {
         preferred_index_ = index;
@@ -232,8 +242,9 @@ class EtcdStore final : public KeyValueStore {
       return forward_error(result);
     }
     if (result->status == 200) return parse_reply(result->body);
-    return make_error(ErrorCode::kUnavailable, "HTTP status {}: {:.200}", result->status,
-                      result->body);
+    return make_error(
+        result->body.contains(kQuotaErrorText) ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+        "HTTP status {}: {:.200}", result->status, result->body);
   }
 
   Result<std::unique_ptr<HttpClient>> acquire_client(size_t index) {
@@ -250,6 +261,7 @@ class EtcdStore final : public KeyValueStore {
   std::atomic<size_t> preferred_index_ = 0;
   std::atomic<uint64_t> interruption_count_ = 0;
   std::atomic<Revision> highest_revision_ = 0;  // Since the last interruption.
+  std::atomic<bool> is_full_ = false;
   std::mutex mutex_;
   uint64_t raft_term_ = 0;
   // By member. There is at most one for each calling thread.

@@ -24,6 +24,10 @@ using StoredValues = std::map<std::string, StoredValue>;
 // etcd's default limit on the conditions of a transaction, and on its writes.
 inline constexpr size_t kMaxTransactionSize = 128;
 
+inline constexpr const char* kFullStoreMessage =
+    "etcd has reached its space quota, and refuses every change; see \"etcd is full\" in the "
+    "runbook";
+
 struct Transaction {
   std::map<std::string, Revision> expected_revisions;
   std::map<std::string, std::string> expected_values;        // Not empty.
@@ -59,6 +63,8 @@ class KeyValueStore {
   virtual Result<bool> commit_transaction(const Transaction& transaction) = 0;
   // Increases, before the operation returns, whenever the store may have restarted with older data.
   [[nodiscard]] virtual uint64_t get_interruption_count() const = 0;
+  // True if the last write was refused because the store has reached its quota.
+  [[nodiscard]] virtual bool is_full() const { return false; }
 
   Result<StoredValues> read_prefix(const std::string& prefix) { return read_changes(prefix, 0); }
   Result<StoredValue> read_key(const std::string& key) {

@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 
-#include "manager/access/token_hosts.h"
+#include "manager/access/reserved_hosts.h"
 #include "manager/catalog/request_records.h"
 #include "manager/routes/host_groups.h"
 #include "manager/routes/labels.h"
@@ -87,15 +87,10 @@ Result<ApiResponse> create_host(Manager& manager, const ApiRequest& request) {
   created.set_registration_id(make_id(request.id + generate_random_hex(8)));
   created.set_credential_id(make_id(generate_random_hex(8)));
   read_initiators(request, body, created);
-  if (const Status status = body.check_keys({"name"}); !status) return forward_error(status);
-  if (created.name().starts_with(kTokenHostPrefix)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "host name '{}' is invalid: the prefix '{}' is reserved for tokens",
-                      created.name(), kTokenHostPrefix);
-  }
-  if (const Status status = check_initiators_supported(manager, request); !status) {
-    return forward_error(status);
-  }
+  Status status = body.check_keys({"name"});
+  if (status) status = check_unreserved_host_name(created.name());
+  if (status) status = check_initiators_supported(manager, request);
+  if (!status) return forward_error(status);
   const auto create = [&created](proto::HostRecord& host) -> Status {
     if (is_host_deleted(host)) host.MergeFrom(created);
     if (host.registration_id() == created.registration_id()) return {};
@@ -109,8 +104,10 @@ Result<ApiResponse> create_host(Manager& manager, const ApiRequest& request) {
 
 Result<ApiResponse> change_host(Manager& manager, const ApiRequest& request,
                                 const HostRegistry::Update& update) {
-  const auto update_existing = [&update](proto::HostRecord& host) {
-    return is_host_deleted(host) ? make_missing_host_error(host.name()) : update(host);
+  const auto update_existing = [&update](proto::HostRecord& host) -> Status {
+    if (is_host_deleted(host)) return make_missing_host_error(host.name());
+    const Status status = check_ordinary_host(host, "cannot be changed");
+    return status ? update(host) : status;
   };
   return respond_with_host(manager.hosts.update_host(request.parameters.at("name"), update_existing,
                                                      request.id, request.timeout));
@@ -152,7 +149,8 @@ Result<ApiResponse> update_host(Manager& manager, const ApiRequest& request) {
 // A pool below feature level 5 would refuse the host's record at every synchronization.
 Status check_labels_supported(Manager& manager, Duration timeout) {
   const Result<Membership> membership = manager.catalog.read_membership();
-  if (!membership) return forward_error(membership);
+  Status status = membership ? membership->check_pairs_are_configured() : forward_error(membership);
+  if (!status) return status;
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const auto results = manager.pools.query_pools(pools, std::string(kGroupSelector) + ".", timeout);
   for (size_t index = 0; index < pools.size(); ++index) {
@@ -184,24 +182,21 @@ Result<ApiResponse> label_host(Manager& manager, const ApiRequest& request) {
 Result<ApiResponse> set_host_group(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   const std::string group_name = body.read_string("group");
+  const bool keeps_mappings = body.read_boolean("keep_mappings").value_or(false);
   const std::string& name = request.parameters.at("name");
   Status status = body.check_keys({"group"});
   if (status && !group_name.empty()) status = validate_volume_name(group_name, "host group");
-  if (status) status = check_labels_supported(manager, request.timeout / 2);
+  if (status && !group_name.empty()) status = check_labels_supported(manager, request.timeout / 2);
   auto host = status ? manager.hosts.find_host(name, request.timeout) : forward_error(status);
-  if (!host) return forward_error(host);
-  if (host->is_remote() || is_token_host(*host)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "host '{}' belongs to a remote or a token, so it can have no group", name);
-  }
+  status = host ? check_ordinary_host(*host, "can have no group") : forward_error(host);
+  if (!status) return forward_error(status);
   const std::string former_name = host->group_name();
   const std::string update_id = request.id.empty() ? "" : request.id + "/group";
   const Result<std::string> effect = read_request_effect(*manager.store, update_id);
   if (!effect) return forward_error(effect);
   // A later request has superseded an earlier attempt of this one.
   if (!effect->empty() && former_name != group_name) return respond_with_host(host);
-  host->set_group_name(group_name);
-  status = unmap_group_volumes(manager, request, *host, former_name);
+  if (!keeps_mappings) status = begin_group_change(manager, request, *host, group_name);
   const auto set_group = [&](proto::HostRecord& record) -> Status {
     if (is_host_deleted(record)) return make_missing_host_error(name);
     if (record.group_name() != former_name) {
@@ -213,8 +208,8 @@ Result<ApiResponse> set_host_group(Manager& manager, const ApiRequest& request) 
   };
   host = status ? manager.hosts.update_host(name, set_group, update_id, request.timeout)
                 : forward_error(status);
-  status = host ? unmap_group_volumes(manager, request, *host, former_name) : forward_error(host);
-  if (status) status = map_group_volumes(manager, request, *host);
+  if (!host) return forward_error(host);
+  status = finish_group_change(manager, request, *host, keeps_mappings ? "" : former_name);
   return respond_with_host(status ? host : forward_error(status));
 }
 
@@ -292,13 +287,8 @@ Result<ApiResponse> show_host(Manager& manager, const ApiRequest& request) {
 
 Result<ApiResponse> export_host_secrets(Manager& manager, const ApiRequest& request) {
   const auto host = manager.hosts.find_host(request.parameters.at("name"), request.timeout);
-  if (!host) return forward_error(host);
-  // The credential would let an operator act as another cluster, or as another token.
-  if (host->is_remote() || is_token_host(*host)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "host '{}' belongs to a remote or a token, so it has no host file",
-                      host->name());
-  }
+  const Status status = host ? check_ordinary_host(*host, "has no host file") : forward_error(host);
+  if (!status) return forward_error(status);
   Json description = describe_host(*host);
   description["secrets"] = derive_host_secrets(
       manager.cluster_file.load_config().secret,

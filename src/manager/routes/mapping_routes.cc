@@ -1,3 +1,4 @@
+#include "manager/access/reserved_hosts.h"
 #include "manager/routes/route.h"
 
 namespace pairstore {
@@ -17,10 +18,11 @@ Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
   command.mutable_map_volume()->set_is_read_only(body.read_boolean("read_only").value_or(false));
   command.mutable_map_volume()->set_allows_duplicate_writes(
       body.read_boolean("allow_duplicate_writes").value_or(false));
-  const Status status = body.check_keys();
+  Status status = body.check_keys();
   const auto host = status ? manager.hosts.find_host(request.parameters.at("host"), request.timeout)
                            : forward_error(status);
-  if (!host) return forward_error(host);
+  status = host ? check_ordinary_host(*host, "cannot be given a volume") : forward_error(host);
+  if (!status) return forward_error(status);
   *command.mutable_map_volume()->mutable_host() = *host;
   return change_access(manager, request, command);
 }

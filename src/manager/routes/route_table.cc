@@ -27,8 +27,9 @@ Result<ApiResponse> describe_process(Manager& manager, const ApiRequest& /*reque
     return make_error(ErrorCode::kFailedPrecondition,
                       "this API is not that of a manager's process");
   }
-  return make_json_response(
-      encode_process_status(manager.node.name, manager.process->get_status()));
+  Json description = encode_process_status(manager.node.name, manager.process->get_status());
+  if (manager.unrecovered_store.is_full()) description["catalog_problem"] = kFullStoreMessage;
+  return make_json_response(description);
 }
 
 Result<ApiResponse> restart_process(Manager& manager, const ApiRequest& request) {

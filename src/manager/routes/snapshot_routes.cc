@@ -170,6 +170,20 @@ Result<ApiResponse> delete_each_snapshot(Manager& manager, const ApiRequest& req
   return make_status_response(status);
 }
 
+// A schedule's snapshots are what remains after a backup machine has been compromised.
+Status check_backup_role_may_delete(Manager& manager, const SnapshotSet& snapshots,
+                                    Duration timeout) {
+  for (const std::string& volume_name : snapshots.volume_names()) {
+    const std::string name = make_snapshot_name(volume_name, snapshots.name());
+    const Result<LocatedVolume> snapshot = fetch_volume(manager, name, timeout);
+    if (!snapshot && snapshot.error().code != ErrorCode::kNotFound) return forward_error(snapshot);
+    if (!snapshot || snapshot->info.protection().run_number() == 0) continue;
+    return make_error(ErrorCode::kPermissionDenied,
+                      "a schedule has taken '{}', so its deletion needs the role operator", name);
+  }
+  return {};
+}
+
 // Deletes nothing unless each snapshot exists without a lock, or was deleted by an earlier attempt
 // of the request.
 Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request) {
@@ -187,6 +201,10 @@ Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request
               : is_done;
   if (!has_begun) return forward_error(has_begun);
   if (*is_done) return make_json_response();
+  if (request.role == Role::kBackup) {
+    const Status status = check_backup_role_may_delete(manager, *snapshots, request.timeout);
+    if (!status) return forward_error(status);
+  }
   if (!*has_begun) {
     bool has_deleted_volume = false;
     const auto pool =

@@ -1,8 +1,7 @@
 #include <absl/time/clock.h>
 
-#include "manager/access/revocation_witness.h"
-#include "manager/access/token_hosts.h"
 #include "manager/access/token_record.h"
+#include "manager/access/token_revocation.h"
 #include "manager/catalog/request_records.h"
 #include "manager/routes/route.h"
 #include "protocol/host_rules.h"
@@ -29,6 +28,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenChange, version, salt, valu
 // Receives the tokens that are not revoked, and completes a change that has its salt.
 using TokenUpdate = std::function<Status(const TokenRecords&, TokenChange&)>;
 
+// Returns the error to report, because `token list` shows the token until the store has space.
+std::unexpected<Error> revoke_without_store(Manager& manager, const Revocation& revocation,
+                                            const Error& store_error, Duration timeout) {
+  const Status status = distribute_unstored_revocation(manager, revocation, timeout / 4);
+  return make_error(
+      ErrorCode::kIoError, "the revocation is in effect{}, and a manager stores it later: {}",
+      status ? "" : fmt::format(" in the pools that answer ({})", status.error().message),
+      store_error.message);
+}
+
 // Changes the key of the token name, unless an earlier attempt of the request has done so.
 Result<TokenChange> commit_token_change(Manager& manager, const ApiRequest& request,
                                         const std::string& name, const TokenUpdate& update) {
@@ -49,6 +58,10 @@ Result<TokenChange> commit_token_change(Manager& manager, const ApiRequest& requ
     change.version = std::stoull(transaction.writes[kVersionPrefix + key].value_or(""));
     add_request_effect(transaction, request.id, nlohmann::json(change).dump());
     const Result<bool> is_committed = manager.store->commit_transaction(transaction);
+    if (!is_committed && change.value.empty() && manager.unrecovered_store.is_full()) {
+      return revoke_without_store(manager, {name, change.version, change.revoked_names},
+                                  is_committed.error(), request.timeout);
+    }
     if (!is_committed) return forward_error(is_committed);
     if (*is_committed) return change;
   }
@@ -60,9 +73,7 @@ Status confirm_token_change(Manager& manager, const std::string& name, const Tok
   record.set_name(kTokenPrefix + name);
   record.set_version(change.version);
   record.set_value(change.value);
-  // Any one pool must be able to refuse a revoked token.
-  return manager.records.confirm_records(timeout, record,
-                                         /*needs_every_pool=*/change.value.empty());
+  return manager.records.confirm_records(timeout, record);
 }
 
 Json describe_token(const std::string& name, const TokenRecord& token) {
@@ -176,14 +187,10 @@ Result<ApiResponse> revoke_token(Manager& manager, const ApiRequest& request) {
   };
   const auto change = commit_token_change(manager, request, name, remove_token);
   if (!change) return forward_error(change);
-  Status status = confirm_token_change(manager, name, *change, request.timeout);
+  const Status status = distribute_revocation(
+      manager, {name, change->version, change->revoked_names}, request.timeout);
   if (!status) return forward_error(status);
-  status = maintain_tokens(manager, request.timeout);
-  if (status) status = publish_revocations(manager, request.timeout);
-  if (status) return make_json_response({{"revoked", change->revoked_names}});
-  return make_error(ErrorCode::kUnavailable,
-                    "the revocation is in effect, and a manager completes it later: {}",
-                    status.error().message);
+  return make_json_response({{"revoked", change->revoked_names}});
 }
 
 }  // namespace

@@ -79,6 +79,9 @@ Result<Listing> query_listing(Manager& manager, const ListingOptions& options, D
   const proto::Query query = make_listing_query(options, pools.size());
   auto contents = manager.pools.execute_queries(pools, query, timeout);
   Listing listing{.first_name = query.first_name()};
+  if (const Status status = membership->check_pairs_are_configured(); !status) {
+    listing.errors.push_back(status.error().message);
+  }
   std::set<std::string> queried_pools;
   std::set<std::string> known_names;
   for (size_t index = 0; index < pools.size(); ++index) {
