@@ -74,6 +74,9 @@ Result<Selection> select_volumes(Manager& manager, std::string_view prefix, cons
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   auto contents = manager.pools.query_pools(pools, std::string(prefix) + name, timeout);
   Selection selection;
+  if (const Status status = membership->check_pairs_are_configured(); !status) {
+    selection.errors.push_back(status.error());
+  }
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!contents[index]) {
       selection.errors.push_back(contents[index].error());
