@@ -251,6 +251,8 @@ paths:
     delete:
       summary: Unmap a volume from a host group and its hosts
       x-role: operator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupUnmapping'}}}
       responses:
         '200':
           description: Success
@@ -1659,6 +1661,12 @@ components:
       required: [group]
       properties:
         group: {type: string, description: Empty for none}
+        keep_mappings: {type: boolean, description: The host keeps the volumes of its former group.}
+    GroupUnmapping:
+      type: object
+      additionalProperties: false
+      properties:
+        keep_mappings: {type: boolean, description: The group's present hosts keep the volume.}
     NewHost:
       type: object
       additionalProperties: false
@@ -1709,6 +1717,7 @@ components:
         start_id: {type: string, description: Changes with each restart.}
         failed_restart_count: {type: integer, description: Restarts whose startup check has failed.}
         restart_failure: {type: string, description: The error of the last of those.}
+        catalog_problem: {type: string, description: Present while etcd is full.}
     VolumeDeletion:
       type: object
       additionalProperties: false
