@@ -132,6 +132,7 @@ Task<Status> ReplicationSender::read_remote_state() {
 Task<Result<RemoteReplication>> ReplicationSender::locate_replica(bool checks_names) {
   proto::MoveQuery query = make_describe_query(name_);
   *query.mutable_replication()->mutable_describe()->mutable_volume_names() = local_.volume_names();
+  *query.mutable_replication()->mutable_describe()->mutable_volume_uuids() = local_.volume_uuids();
   // The points from before a promotion tell of this site's replica, and not of the remote's.
   const auto follows_update = [this](const State::Point& point) {
     return point.point().previous_unix_milliseconds() != 0 &&
@@ -143,7 +144,8 @@ Task<Result<RemoteReplication>> ReplicationSender::locate_replica(bool checks_na
       ->locate_replication(std::move(query), checks_names, had_replica);
 }
 
-// A pool checks only its own names, and the remote's managers learn of new ones afterwards.
+// A pool checks only its own names and UUIDs, and the remote's managers learn of new ones
+// afterwards.
 Task<Status> ReplicationSender::check_remote_names() {
   const Result<RemoteReplication> replica = co_await locate_replica(/*checks_names=*/true);
   co_return replica ? Status() : forward_error(replica);

@@ -86,7 +86,11 @@ class UpdateSender {
     }
     if (status) status = co_await copier_.wait_for_requests();
     const auto is_new = [this](const proto::ReplicatedVolume& volume) {
-      return std::ranges::count(transfer_.remote.get_state().volume_names(), volume.name()) == 0;
+      const proto::ReplicationState& replica = transfer_.remote.get_state();
+      // A replica of release 0.2.0 lists no UUIDs.
+      return std::ranges::count(replica.volume_names(), volume.name()) == 0 ||
+             (!replica.volume_uuids().empty() &&
+              std::ranges::count(replica.volume_uuids(), volume.uuid()) == 0);
     };
     if (status && std::ranges::any_of(plan_.volumes(), is_new)) {
       status = co_await save_progress();

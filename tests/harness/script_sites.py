@@ -59,3 +59,13 @@ def read_volume(cluster: Cluster, name: str, length: int) -> bytes:
 
 def list_volumes(cluster: Cluster, *options: object) -> list[JsonObject]:
     return list(cluster.run_json("volume", "list", *options)["volumes"])
+
+
+def list_snapshots(cluster: Cluster, volume: str) -> list[JsonObject]:
+    return [entry for entry in cluster.run_json("snapshot", "list")["snapshots"]
+            if entry["volume"] == volume]
+
+
+def delete_replication(east: Cluster, west: Cluster, name: str = "records") -> None:
+    for site in (east, west):
+        site.run("replication", "delete", name)

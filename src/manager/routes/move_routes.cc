@@ -198,10 +198,6 @@ Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move
 // Adds the deleted volumes that would otherwise lose their group, schedules or snapshots, and the
 // snapshots of those.
 Status extend_to_deleted_volumes(Manager& manager, Duration timeout, MoveRequest& move) {
-  const Result<Membership> membership = manager.catalog.read_membership();
-  if (!membership) return forward_error(membership);
-  // A drain names them itself.
-  if (membership->get_state(move.source.get_pair().name) == PairState::kDraining) return {};
   const auto deleted =
       manager.pools.query_pool(move.source, std::string(kDeletedVolumeSelector), timeout);
   if (!deleted) return forward_error(deleted);
@@ -273,7 +269,13 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
                       parameters.volume_names.front(), source->get_pool().name, source_pair_name);
   }
   parameters.source = *source;
-  const Status extension = extend_to_groups(manager, scope_name, request.timeout, parameters);
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  // A drain names the deleted volumes itself.
+  const bool is_drain = !source_pair_name.empty() && scope_name.empty() &&
+                        membership->get_state(source_pair_name) == PairState::kDraining;
+  const Status extension =
+      is_drain ? Status() : extend_to_groups(manager, scope_name, request.timeout, parameters);
   if (!extension) return forward_error(extension);
   const auto destination = choose_destination(manager, parameters, target_name, request.timeout);
   if (!destination) return forward_error(destination);

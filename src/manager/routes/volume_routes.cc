@@ -17,6 +17,7 @@ struct Placement {
   std::string beside_name;  // Of a volume or snapshot in the pool.
   uint64_t size_bytes = 0;
   bool is_reserved = false;
+  std::set<std::string> full_pool_names;  // They have refused the volume for a limit.
 };
 
 Result<ApiResponse> change_volume(Manager& manager, const ApiRequest& request,
@@ -60,6 +61,10 @@ Result<PoolLocator> choose_pool(Manager& manager, const Placement& placement, Du
                       "or another name, or delete the snapshot",
                       snapshots->contents.volumes(0).name(), snapshots->pool.get_pool().name);
   }
+  std::erase_if(*candidates, [&placement](const PoolLocator& pool) {
+    return placement.full_pool_names.contains(pool.get_pool().name);
+  });
+  if (candidates->empty()) return make_error(ErrorCode::kLimitExceeded, "every pool has its limit");
   return manager.placer.choose_pool(placement.is_reserved ? manager.placer.select_pools_with_space(
                                                                 *candidates, placement.size_bytes)
                                                           : *candidates,
@@ -67,14 +72,24 @@ Result<PoolLocator> choose_pool(Manager& manager, const Placement& placement, Du
 }
 
 Result<ApiResponse> add_volume(Manager& manager, const ApiRequest& request, const std::string& name,
-                               const Placement& placement, const proto::Command& command) {
+                               Placement placement, const proto::Command& command) {
   if (const Status valid = validate_volume_name(name); !valid) return forward_error(valid);
-  return change_volume(
-      manager, request,
-      {.kind = Change::Kind::kCreation,
-       .name = name,
-       .command = command,
-       .choose_pool = std::bind_front(choose_pool, std::ref(manager), placement, request.timeout)});
+  Result<ApiResponse> refusal;
+  while (true) {
+    std::string pool_name;
+    Result<ApiResponse> response = change_volume(
+        manager, request,
+        {.kind = Change::Kind::kCreation,
+         .name = name,
+         .command = command,
+         .choose_pool = std::bind_front(choose_pool, std::ref(manager), placement, request.timeout),
+         .on_target = [&pool_name](const PoolLocator& pool) { pool_name = pool.get_pool().name; }});
+    if (response || response.error().code != ErrorCode::kLimitExceeded) return response;
+    if (pool_name.empty() || !placement.full_pool_names.insert(pool_name).second) {
+      return refusal ? response : refusal;
+    }
+    refusal = make_error(ErrorCode::kLimitExceeded, "{}: {}", pool_name, response.error().message);
+  }
 }
 
 Result<ApiResponse> create_volume(Manager& manager, const ApiRequest& request) {

@@ -121,6 +121,11 @@ Status check_catalog_command(const PoolState& state, const proto::Command& comma
     status = state.get_imports().check_round(move.move_id(), move.round());
     return status ? check_imported_item(catalog, move.put_image().item()) : status;
   }
+  if (move.has_start_round() || move.has_commit_export()) {
+    const proto::MoveExport* state_of_move = state.get_exports().find_export(move.move_id());
+    if (state_of_move == nullptr || state_of_move->state() != proto::MoveExport::COPYING) return {};
+    return check_departing_sets(catalog, state_of_move->volume_names());
+  }
   const proto::ProtectionCommand& protection = command.protection();
   if (protection.has_undelete_volume()) return check_undeletion(state, command);
   if (protection.has_rename_volume()) return check_rename(state, protection.rename_volume());

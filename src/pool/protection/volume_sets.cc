@@ -59,22 +59,30 @@ Status check_schedule_count(const VolumeCatalog& catalog, const VolumeIdSet& vol
   return {};
 }
 
+const VolumeIdSet& view_members(const ProtectionIndex::MembersByName& sets,
+                                const std::string& name) {
+  static const VolumeIdSet no_members;
+  const auto entry = sets.find(name);
+  return entry == sets.end() ? no_members : entry->second;
+}
+
 // Calls check for the group and each schedule of a volume, with its members in the catalog that are
 // in service, and those that are deleted.
 Status check_each_set(const VolumeCatalog& catalog, const VolumeProtection& protection,
                       absl::FunctionRef<Status(std::string_view kind, const std::string& name,
-                                               VolumeIdSet, const VolumeIdSet&)>
+                                               const VolumeIdSet&, const VolumeIdSet&)>
                           check) {
   const ProtectionIndex& index = catalog.get_protection_index();
   Status status;
   if (const std::string& name = protection.group_name(); !name.empty()) {
-    status = check("group", name, get_members(index.get_groups(), name),
-                   get_members(index.get_deleted_groups(), name));
+    status = check("group", name, view_members(index.get_groups(), name),
+                   view_members(index.get_deleted_groups(), name));
   }
   for (const SnapshotSchedule& schedule : protection.schedules()) {
     if (!status) break;
-    status = check("schedule", schedule.name(), get_members(index.get_schedules(), schedule.name()),
-                   get_members(index.get_deleted_schedules(), schedule.name()));
+    status =
+        check("schedule", schedule.name(), view_members(index.get_schedules(), schedule.name()),
+              view_members(index.get_deleted_schedules(), schedule.name()));
   }
   return status;
 }
@@ -109,6 +117,31 @@ Status check_arriving_sets(const VolumeCatalog& catalog, const std::string& volu
   return check_each_set(catalog, protection, check_name);
 }
 
+Status check_departing_sets(const VolumeCatalog& catalog,
+                            const google::protobuf::RepeatedPtrField<std::string>& volume_names) {
+  const ProtectionIndex& index = catalog.get_protection_index();
+  if (index.get_deleted_groups().empty() && index.get_deleted_schedules().empty()) return {};
+  const absl::flat_hash_set<std::string> moving_names(volume_names.begin(), volume_names.end());
+  const auto check_members = [&](std::string_view kind, const std::string& name, const VolumeIdSet&,
+                                 const VolumeIdSet& deleted_ids) -> Status {
+    for (const VolumeId volume_id : deleted_ids) {
+      if (moving_names.contains(catalog.find_by_id(volume_id)->name())) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the move would separate the deleted volume '{}' from its {} '{}'; repeat "
+                        "the move, which then includes it",
+                        get_member_name(catalog, volume_id), kind, name);
+    }
+    return {};
+  };
+  for (const std::string& name : volume_names) {
+    const Volume* volume = catalog.find_by_name(name);
+    if (volume == nullptr) continue;
+    Status status = check_each_set(catalog, volume->protection(), check_members);
+    if (!status) return status;
+  }
+  return {};
+}
+
 Status check_deleted_members(const VolumeCatalog& catalog,
                              const proto::ProtectionCommand& command) {
   const ProtectionIndex& index = catalog.get_protection_index();
@@ -128,8 +161,7 @@ Status check_deleted_members(const VolumeCatalog& catalog,
 }
 
 VolumeIdSet get_members(const ProtectionIndex::MembersByName& sets, const std::string& name) {
-  const auto entry = sets.find(name);
-  return entry == sets.end() ? VolumeIdSet() : entry->second;
+  return view_members(sets, name);
 }
 
 Status VolumeSets::apply_command(const proto::ProtectionCommand& command) {

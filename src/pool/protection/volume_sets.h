@@ -53,13 +53,16 @@ class VolumeSets {
 // Returns an empty set if the name is unknown.
 VolumeIdSet get_members(const ProtectionIndex::MembersByName& sets, const std::string& name);
 
-// These three are for the owner, before it journals a command.
+// These are for the owner, before it journals a command.
 // Fails if the volume's group or one of its schedules would be too large with this name for it.
 Status check_member_name(const VolumeCatalog& catalog, const Volume& volume,
                          const std::string& name);
 // Fails if the pool has another group or schedule with the name of one that a move brings.
 Status check_arriving_sets(const VolumeCatalog& catalog, const std::string& volume_name,
                            const proto::VolumeProtection& protection);
+// Fails if a move of the named volumes would leave a deleted member of their sets behind.
+Status check_departing_sets(const VolumeCatalog& catalog,
+                            const google::protobuf::RepeatedPtrField<std::string>& volume_names);
 // Fails if command would take a group or schedule from a deleted volume, or give it one too many.
 Status check_deleted_members(const VolumeCatalog& catalog, const proto::ProtectionCommand& command);
 

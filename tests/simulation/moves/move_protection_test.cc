@@ -175,6 +175,17 @@ TEST_F(ProtectedMoveTest, DeletedVolumeMovesWithItsGroupAndKeepsItsExpiry) {
   EXPECT_EQ(list_volumes(1, "/groups/db").volumes_size(), 2);
 }
 
+TEST_F(ProtectedMoveTest, MemberThatIsDeletedDuringTheMoveKeepsItsGroup) {
+  const std::string uuid = list_volumes(0, "data").volumes(0).identity().uuid();
+  const Move move = begin_move(0, 1, {"data", "log"});
+  ASSERT_TRUE(execute_command(0, make_deletion("data")));
+  const auto progress = world.run_task(run_move(operator_process, move));
+  ASSERT_FALSE(progress);
+  EXPECT_THAT(progress.error().message, testing::HasSubstr("the deleted volume 'data'"));
+  ASSERT_TRUE(execute_command(0, make_undeletion(uuid, "data")));
+  EXPECT_EQ(list_volumes(0, "/groups/db").volumes_size(), 2);
+}
+
 TEST_F(ProtectedMoveTest, DeletedVolumeExpiresDuringOrAfterItsMove) {
   for (const Duration age : {1s, 14s}) {
     const VolumeId volume_id = add_volume("other");
