@@ -47,8 +47,9 @@ def test_gateway_excludes_the_other_writers_of_its_machine(cluster, host, is_pau
     assert read_block(cluster) == b"b" * BLOCK_SIZE
 
 
-def test_library_process_excludes_a_gateway_of_its_machine(cluster, host):
-    with BenchProcess(host, "data", rate=100, duration="1h") as bench:
+@pytest.mark.parametrize("rate", [100, 0.0001], ids=["writing", "before-first-write"])
+def test_library_process_excludes_a_gateway_of_its_machine(cluster, host, rate):
+    with BenchProcess(host, "data", rate=rate, duration="1h") as bench:
         assert_names_holder(get_attach_error(host), "a library process")
         bench.stop()
     with Gateway(host, ["data"]) as gateway:

@@ -24,6 +24,12 @@ LoadHost::LoadHost(const LoadContext& context, uint32_t index, LoadVolume& volum
       client_(std::move(client)),
       random_(context.runtime.generate_random()) {}
 
+Task<> LoadHost::claim_volume() {
+  const Status status =
+      co_await client_->attach_volume(volume_.description.id, /*is_forced=*/false);
+  if (!status) record_error(status.error());
+}
+
 Task<> LoadHost::open_session() {
   const Status status = co_await client_->open_session();
   if (!status) record_error(status.error());

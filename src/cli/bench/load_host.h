@@ -38,6 +38,8 @@ class LoadHost {
   LoadHost(const LoadContext& context, uint32_t index, LoadVolume& volume,
            std::unique_ptr<PoolClient> client);
 
+  // Takes the writer claim, which the first write would otherwise do.
+  Task<> claim_volume();
   Task<> open_session();
   Task<> close_session();
   // The hosts of a volume divide the work of each of these three between them.

@@ -1,5 +1,7 @@
 #include "cli/bench/load_runner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <deque>
 #include <latch>
 #include <thread>
@@ -39,6 +41,7 @@ class HostGroup {
         compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
     apply_volume_weights(workload_.volume_weights, host_shares);
     for (uint32_t index = 0; index < workload_.host_count; ++index) {
+      if (index < volumes_.size()) first_host_indexes_.push_back(rate_shares_.size());
       const uint32_t session_count = workload_.count_sessions(host_shares[index]);
       for (uint32_t session = 0; session < session_count; ++session) {
         // One session per volume is enough to report that its pool stalls.
@@ -49,11 +52,16 @@ class HostGroup {
     return {};
   }
 
-  void run_phases(const std::function<void(LoadPhase)>& on_phase) {
+  // Calls on_claimed once the hosts hold the writer claims of the named volumes.
+  void run_phases(const std::function<void(LoadPhase)>& on_phase,
+                  const std::function<void()>& on_claimed) {
     // The threads last for all phases, because a new one starts with an empty heap and on any CPU.
     std::vector<std::jthread> threads;
     threads.reserve(workers_.size());
     for (Worker& worker : workers_) threads.emplace_back([&worker] { worker.runtime->run(); });
+    // This comes first, because an attach suspends the writes of the machine's other sessions.
+    run_on_every_host([this](LoadHost& host) { return claim_named_volume(host); });
+    on_claimed();
     run_on_every_host(&LoadHost::open_session);
     if (workload_.keeps_data) {
       on_phase(LoadPhase::kScan);
@@ -129,6 +137,14 @@ class HostGroup {
     rate_shares_.push_back(rate_share);
   }
 
+  Task<> claim_named_volume(LoadHost& host) {
+    const LoadVolume& volume = host.get_volume();
+    if (host.get_index() == first_host_indexes_[volume.index] && !workload_.volume_names.empty() &&
+        !workload_.is_read_only() && !volume.description.is_read_only) {
+      co_await host.claim_volume();
+    }
+  }
+
   Task<> wait_after_prefill(const LoadHost& host) {
     if (host.get_index() > 0) co_return;
     co_await wait_for_journal_drain(*workers_.front().runtime, report_.volumes);
@@ -168,11 +184,12 @@ class HostGroup {
   std::deque<LoadVolume> volumes_;
   std::deque<Worker> workers_;
   std::vector<double> rate_shares_;
+  std::vector<uint32_t> first_host_indexes_;  // By volume index.
 };
 
-Result<LoadReport> plan_run(UringRuntime& runtime, const ClusterConfig& cluster,
-                            const Workload& workload) {
-  const auto volumes = runtime.run_task(select_volumes(runtime, cluster, workload));
+Result<LoadReport> plan_run(UringRuntime& runtime, ClusterClient& client,
+                            const ClusterConfig& cluster, const Workload& workload) {
+  const auto volumes = runtime.run_task(select_volumes(runtime, client, cluster, workload));
   if (!volumes) return forward_error(volumes);
   std::vector<uint64_t> range_sizes(volumes->size());
   std::ranges::transform(*volumes, range_sizes.begin(), &VolumeDescription::size_bytes);
@@ -196,18 +213,25 @@ Result<LoadReport> run_load(const ClusterConfig& cluster, const Workload& worklo
   const Result<std::unique_ptr<UringRuntime>> created_runtime = UringRuntime::create();
   if (!created_runtime) return forward_error(created_runtime);
   UringRuntime& runtime = **created_runtime;
-  Result<LoadReport> report = plan_run(runtime, cluster, workload);
+  // Its claims last until the hosts have their own, so that no other writer comes in between.
+  auto client = std::make_unique<ClusterClient>(runtime, cluster, make_client_options(workload));
+  const auto close_client = [&] {
+    if (client) std::ignore = runtime.run_task(client->close_sessions());
+    client.reset();
+  };
+  const absl::Cleanup client_cleanup = close_client;
+  Result<LoadReport> report = plan_run(runtime, *client, cluster, workload);
   if (!report) return report;
   HistoryFile history;
   Status status = workload.is_shared() ? history.open(workload.history_path) : Status();
   if (!status) return forward_error(status);
 
   on_phase(LoadPhase::kPrepare);
-  status = runtime.run_task(prepare_volumes(runtime, cluster, workload, report->volumes));
+  status = runtime.run_task(prepare_volumes(*client, workload, report->volumes));
   if (status) {
     HostGroup hosts(*report, should_stop);
     status = hosts.create_hosts(history);
-    if (status) hosts.run_phases(on_phase);
+    if (status) hosts.run_phases(on_phase, close_client);
   }
   const Status deleted =
       runtime.run_task(delete_scratch_volumes(runtime, cluster, workload, report->volumes));

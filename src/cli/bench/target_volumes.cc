@@ -23,14 +23,6 @@ constexpr uint64_t kDrainedJournalDivisor = 16;
 constexpr Duration kJournalDrainTimeout = std::chrono::seconds(3);
 constexpr Duration kJournalPollInterval = std::chrono::milliseconds(20);
 
-ClusterClientOptions make_client_options(const Workload& workload) {
-  return {.control_timeout = workload.timeout,
-          .pool_options = {.identity = read_local_machine().get_identity(),
-                           .origin = read_local_machine().get_origin(),
-                           .request_timeout = workload.timeout},
-          .locate_volume = locate_volume_with_manager};
-}
-
 uint64_t choose_range_size(const Workload& workload, uint64_t available_bytes) {
   if (workload.size_bytes > 0) return workload.size_bytes;
   if (!workload.is_shared()) return available_bytes;
@@ -127,39 +119,42 @@ Task<Status> zero_range(PoolClient& client, VolumeDescription& volume) {
 
 }  // namespace
 
-Task<Result<std::vector<VolumeDescription>>> select_volumes(Runtime& runtime,
+ClusterClientOptions make_client_options(const Workload& workload) {
+  return {.control_timeout = workload.timeout,
+          .pool_options = {.identity = read_local_machine().get_identity(),
+                           .origin = read_local_machine().get_origin(),
+                           .request_timeout = workload.timeout},
+          .locate_volume = locate_volume_with_manager};
+}
+
+Task<Result<std::vector<VolumeDescription>>> select_volumes(Runtime& runtime, ClusterClient& client,
                                                             const ClusterConfig& cluster,
                                                             const Workload& workload) {
   std::vector<VolumeDescription> volumes;
   if (workload.volume_names.empty()) {
     volumes = describe_scratch_volumes(cluster, workload, runtime.generate_random());
   }
-  ClusterClient client(runtime, cluster, make_client_options(workload));
-  Result<VolumeDescription> named_volume;
   for (const std::string& name : workload.volume_names) {
-    named_volume = co_await select_named_volume(client, workload, name);
-    if (!named_volume) break;
+    const Result<VolumeDescription> named_volume =
+        co_await select_named_volume(client, workload, name);
+    if (!named_volume) co_return forward_error(named_volume);
     volumes.push_back(*named_volume);
   }
-  std::ignore = co_await client.close_sessions();
-  if (!named_volume) co_return forward_error(named_volume);
   for (VolumeDescription& volume : volumes) {
     volume.size_bytes = align_down(volume.size_bytes, workload.block_size);
   }
   co_return volumes;
 }
 
-Task<Status> prepare_volumes(Runtime& runtime, const ClusterConfig& cluster,
-                             const Workload& workload, std::span<VolumeDescription> volumes) {
+Task<Status> prepare_volumes(ClusterClient& client, const Workload& workload,
+                             std::span<VolumeDescription> volumes) {
   if (workload.keeps_data) co_return Status();
-  ClusterClient client(runtime, cluster, make_client_options(workload));
   const auto prepare_volume = workload.volume_names.empty() ? create_scratch_volume : zero_range;
   Status status;
   for (VolumeDescription& volume : volumes) {
     status = co_await prepare_volume(client.get_pool_client(volume.pool), volume);
     if (!status) break;
   }
-  std::ignore = co_await client.close_sessions();
   co_return status;
 }
 
