@@ -8,8 +8,9 @@
 
 namespace pairstore {
 
-// The longest time for which a path is probing, if its host is known to check its paths.
-inline constexpr std::chrono::seconds kMaxProbeDuration(60);
+// The longest time for which a path is probing, if its host is known to check its paths. It
+// covers the host's scan, the 180 s that udev allows for the new device's event, and two checks.
+inline constexpr std::chrono::seconds kMaxProbeDuration(300);
 
 // Quotes the first names, and counts the others.
 inline std::string format_host_names(std::span<const std::string> host_names) {

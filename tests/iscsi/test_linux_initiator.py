@@ -62,6 +62,7 @@ def test_giveback_waits_for_a_host_that_booted_during_the_repair(unstarted_clust
         assert pool["current_owner"] == "pair0-b" and f"'{HOST_NAME}'" in pool["handover_veto"]
 
         host.log_in("data")
+        host.wait_for_device("data")
         cluster.wait_for_pools("pair0-a", current_owner="pair0-a", takeover_possible=True)
         cluster.wait_for_pools(state="online", takeover_possible=True)
         cluster.run("rolling-restart")

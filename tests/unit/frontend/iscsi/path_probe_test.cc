@@ -98,6 +98,16 @@ TEST_F(IscsiPathProbeTest, AHandoverWaitsLongerForAHostThatChecksItsOtherPath) {
   EXPECT_EQ(get_veto(), "");
 }
 
+TEST_F(IscsiPathProbeTest, AHandoverWaitsAsLongAsUdevMayDelayTheScannedPath) {
+  for (int count = 0; count < 2; ++count) check_path(home_);
+  const Path partner = log_in(1);
+  execute(partner, {.cdb = kReadCapacity, .read_size = 8});
+  world_.run_for(seconds(180));
+  EXPECT_THAT(get_veto(), names_probing_host());
+  for (int count = 0; count < 2; ++count) check_path(partner);
+  EXPECT_EQ(get_veto(), "");
+}
+
 TEST_F(IscsiPathProbeTest, ChecksThatBeginLongAfterTheScanCountAsRegular) {
   world_.run_for(2 * scsi::PathProbe::kMaxCheckInterval);
   for (int count = 0; count < 2; ++count) check_path(home_);
