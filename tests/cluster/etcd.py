@@ -100,6 +100,16 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
             self.wfile.write(response)
 
 
+def restart_manager_with_proxy(cluster, proxy):
+    """A manager reads the addresses of etcd only when it starts."""
+    config_text = cluster.config_path.read_text()
+    cluster.run_dev("kill", "manager")
+    cluster.config_path.write_text(
+        config_text.replace(proxy.etcd_address, f"127.0.0.1:{proxy.server_port}"))
+    cluster.run_dev("start", "manager")
+    cluster.config_path.write_text(config_text)
+
+
 def write_keys(cluster, values):
     """Store a dictionary of bytes by key, in transactions of etcd's maximum size."""
     requests = [

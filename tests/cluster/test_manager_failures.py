@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.etcd import EtcdProxy, delete_prefix, read_prefix, write_keys
+from cluster.etcd import (EtcdProxy, delete_prefix, read_prefix, restart_manager_with_proxy,
+                          write_keys)
 from harness.api import ApiClient, get_address
 from harness.pairs import replace_pair_disks
 from harness.ports import reserve_ports
@@ -31,16 +32,6 @@ def append_node(cluster, table, name, port):
 def start_second_manager(cluster, port):
     append_node(cluster, "managers", "manager2", port)
     cluster.run_dev("start", "manager2")
-
-
-def restart_manager_with_proxy(cluster, proxy):
-    """A manager reads the addresses of etcd only when it starts."""
-    config_text = cluster.config_path.read_text()
-    cluster.run_dev("kill", "manager")
-    cluster.config_path.write_text(
-        config_text.replace(proxy.etcd_address, f"127.0.0.1:{proxy.server_port}"))
-    cluster.run_dev("start", "manager")
-    cluster.config_path.write_text(config_text)
 
 
 @contextlib.contextmanager

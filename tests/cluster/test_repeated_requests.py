@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster.etcd import EtcdProxy
+from cluster.etcd import EtcdProxy, restart_manager_with_proxy
 from cluster.test_api import DESCRIPTION, OPERATIONS
-from cluster.test_manager_failures import restart_manager_with_proxy, start_second_manager
+from cluster.test_manager_failures import start_second_manager
 from harness.api import ApiClient, get_address, send_http_request
 from harness.gateway import Gateway
 from harness.ports import reserve_ports

@@ -45,7 +45,8 @@ def test_mounted_device_is_not_resumed_on_other_contents(cluster, guest):
             for option in ("", "--force"):
                 command = make_attach_command(cluster, f"records --device /dev/nbd0 {option}")
                 assert expected_text in guest.run(command, expected_status=1)
-            guest.run("nbd-client -d /dev/nbd0; umount /mnt")
+            # Linux can leave a request undispatched during a disconnect, until the next one.
+            guest.run("nbd-client -d /dev/nbd0; nbd-client -d /dev/nbd0; umount /mnt")
             assert handle.pread(MEBIBYTE, 0) == contents
 
     # A device that is not open has no cached data, and is attached anew.

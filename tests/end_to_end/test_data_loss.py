@@ -122,7 +122,8 @@ def test_discard_unblocks_a_pool_whose_lost_blocks_fill_its_segments(unstarted_c
     # The map is cached, so that only data is lost.
     cluster = unstarted_cluster.start(pool_size="24M", journal_size="8M",
                                       settings={**SETTINGS, "store.map_cache_size": "0"})
-    pool = DamagedPool(cluster, start_gateway(cluster.create_volume(VOLUME)).connect(VOLUME))
+    gateway = start_gateway(cluster.create_volume(VOLUME))
+    pool = DamagedPool(cluster, gateway.connect(VOLUME))
     refusal = cluster.run("loss", "discard", pool.name, "--yes", expected_status=1)
     assert "do not fail" in refusal.stderr
     generator = random.Random(4)
@@ -149,7 +150,11 @@ def test_discard_unblocks_a_pool_whose_lost_blocks_fill_its_segments(unstarted_c
             assert "--yes" in cluster.run("loss", "discard", pool.name, expected_status=1).stderr
         finally:
             is_blocked.set()
-            wait_until(discard_until_written, "the writes complete", interval=1)
+            try:
+                wait_until(discard_until_written, "the writes complete", interval=1)
+            finally:
+                if not writes.done():
+                    gateway.process.kill()  # The executor would wait for the write forever.
         writes.result()
 
     wait_until(lambda: "destroyed" in cluster.run("loss", "list").stdout, "discarded blocks")

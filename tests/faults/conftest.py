@@ -3,7 +3,8 @@ from typing import Iterator, Optional
 
 import pytest
 
-from faults.isolated_pair import HOST, LOCAL_LOG_TIMEOUT_SECONDS, MACHINES, IsolatedPair
+from faults.isolated_pair import (HOST, JOURNAL_SIZE, LOCAL_LOG_TIMEOUT_SECONDS, MACHINES,
+                                  IsolatedPair)
 from faults.recorded_load import RecordedLoad
 from harness.cluster import THREAD_MODE, Cluster
 from harness.network import Network
@@ -31,8 +32,10 @@ def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster,
     if thread_mode:
         settings.append(f'threads.mode = "{thread_mode}"')
     is_preallocated = request.node.get_closest_marker("preallocated") is not None
+    size_marker = request.node.get_closest_marker("journal_size")
     with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
-        isolated_pair = IsolatedPair(unstarted_cluster, network, settings, is_preallocated)
+        isolated_pair = IsolatedPair(unstarted_cluster, network, settings, is_preallocated,
+                                     size_marker.args[0] if size_marker else JOURNAL_SIZE)
         isolated_pair.create_pools()
         isolated_pair.return_pools_home()
         if log_location:

@@ -19,6 +19,7 @@ OWNER, PARTNER = CONTROLLERS
 OWNER_WATCHDOG = WATCHDOGS[0]
 HOST, OTHER_HOST, OPERATOR = "host", "other-host", "operator"
 MACHINES = (*CONTROLLERS, *SHELVES, HOST, OTHER_HOST, OPERATOR)
+JOURNAL_SIZE = "64M"
 SHELF_METRICS_ADDRESS = "127.0.0.1:9000"  # In each shelf's own namespace.
 # Values of a test parameter that says whether the pair has journal.sync.
 SYNC_VARIANTS = [pytest.param(True, id="sync"),
@@ -38,7 +39,8 @@ MIRROR_LOSS_DELAYS_SECONDS = [
     *(pytest.param(delay, id=f"auto-{delay}") for delay in (0.18, 0.22, 0.26))]
 
 
-def format_cluster_file(network: Network, settings: list[str], is_preallocated: bool) -> str:
+def format_cluster_file(network: Network, settings: list[str], is_preallocated: bool,
+                        journal_size: str) -> str:
     def format_node(table: str, name: str) -> list[str]:
         return [f"[[pairs.{table}]]", f'name = "{name}"', f'directory = "{name}"',
                 f'address = "{network.get_address(name)}:7000"']
@@ -47,7 +49,7 @@ def format_cluster_file(network: Network, settings: list[str], is_preallocated: 
     capacity = "64M" if is_preallocated else "512M"
     lines = ["version = 1", 'secret_file = "secret"', 'key_file = "secret"', *settings,
              f"shelf.preallocate = {str(is_preallocated).lower()}",
-             "[[pairs]]", 'name = "pair0"', 'journal_size = "64M"']
+             "[[pairs]]", 'name = "pair0"', f'journal_size = "{journal_size}"']
     for name in CONTROLLERS:
         lines += format_node("controllers", name)
         lines += [f'link_address = "{network.get_address(name, Subnet.LINK)}:7100"',
@@ -62,13 +64,14 @@ class IsolatedPair:
     """Operator commands run through self.cluster, on a machine that no test cuts off."""
 
     def __init__(self, cluster: Cluster, network: Network, settings: list[str],
-                 is_preallocated: bool = False) -> None:
+                 is_preallocated: bool = False, journal_size: str = JOURNAL_SIZE) -> None:
         self.network = network
         self.cluster = cluster.with_prefix(network.machines[OPERATOR].command_prefix)
         secret_path = cluster.directory / "secret"
         secret_path.touch(mode=0o600)
         secret_path.write_text(secrets.token_hex())
-        cluster.config_path.write_text(format_cluster_file(network, settings, is_preallocated))
+        cluster.config_path.write_text(
+            format_cluster_file(network, settings, is_preallocated, journal_size))
         cluster.run("certificates", "create")
 
     def get_view(self, machine: str) -> Cluster:

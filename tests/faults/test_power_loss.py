@@ -12,11 +12,10 @@ import pytest
 
 from faults.isolated_pair import EITHER_LOG, OWNER, PARTNER, SHELF_LOG, IsolatedPair
 from faults.recorded_load import RecordedLoad
-from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, JsonObject
+from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS, JsonObject
 from harness.waiting import wait_until
 
 BOOT_ID_OFFSET = 32  # In the header of a journal region.
-REGION_SIZE = 32 << 20
 
 CutPower = Callable[[Sequence[str]], None]
 
@@ -34,7 +33,7 @@ def cut_power(request: pytest.FixtureRequest, pair: IsolatedPair) -> CutPower:
             return
         shutil.copy(journal.with_suffix(".old"), journal)
         with journal.open("r+b") as file:
-            for region_offset in range(0, journal.stat().st_size, REGION_SIZE):
+            for region_offset in (0, journal.stat().st_size // 2):
                 file.seek(region_offset + BOOT_ID_OFFSET)
                 file.write(b"old boot")
 
@@ -84,6 +83,13 @@ def test_stale_mirror_needs_no_command(
     load.verify()
 
 
+# Without a checkpoint, a handover is refused once the journal is an eighth full, and a mirror that
+# a stall or a speed comparison has made stale cannot return.
+@pytest.mark.journal_size("256M")
+@pytest.mark.load(block_size=512, size="32K")
+@pytest.mark.settings("giveback.automatic = false",
+                      *(f'{key} = "{value}"' for key, value in STALL_TOLERANT_SETTINGS.items()))
+@pytest.mark.without_speed_comparison
 @EITHER_LOG
 def test_handovers_without_a_checkpoint_keep_the_log(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:

@@ -6,6 +6,7 @@ Under b565d36, an iSCSI host with two storage networks is replaced, which fences
 After the upgrade the volume moves to pair1-a.
 A third machine with new addresses then takes the volume by writing through pair1-a, which is killed
 before that machine has logged in to pair1-b. Its write through pair1-b gets Reservation Conflict.
+At feature level 5, the fence already refuses its write through pair1-a.
 --control leaves out the original, so b565d36 sets no fence.
 --nvme uses NVMe/TCP, with one Host Identifier.
 """
@@ -41,7 +42,11 @@ def run_case(stack, directory):
         path.disconnect()
 
     path = host.connect_path(0, "127.0.1.30")
-    assert path.write_sector("R") == "ok"
+    if (result := path.write_sector("R")) != "ok":
+        [fence] = cluster.run_json("volume", "show", "records")["fences"]
+        cluster.run("volume", "unfence", "records", fence)
+        assert path.write_sector("R") == "ok", "the fence was not the cause"
+        return True, f"the third machine's first write got {result!r} until the fence was lifted"
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run_dev("kill", owner)
     result = host.connect_path(1, "127.0.2.30").write_sector("S")

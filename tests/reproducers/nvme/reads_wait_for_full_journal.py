@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness.cluster import SHELVES
+from harness.cluster import SHELVES, STALL_TOLERANT_SETTINGS
 from harness.gateway import Gateway
 from harness.nvme_initiator import SUCCESS, WRITE, NvmeInitiator, NvmePath, get_namespace_id
 from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
@@ -34,7 +34,8 @@ def fill_journal(path: NvmePath, namespace_id: int) -> int:
 
 
 def run(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
-    with start_cluster(directory=directory, pool_size="512M", journal_size="8M") as cluster:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="8M",
+                       settings=STALL_TOLERANT_SETTINGS) as cluster:
         for name in ("bulk", "records", "other"):
             cluster.create_volume(name, "400M")
         writer = NvmeInitiator(cluster, "writer", "bulk").connect_path("pair0-a")

@@ -10,6 +10,7 @@ import contextlib
 import struct
 from pathlib import Path
 
+from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.nvme_initiator import SUCCESS, WRITE, NvmeInitiator, get_namespace_id
 from harness.reproducer import IS_CONTROL, Verdict, run_scenario, start_cluster
 
@@ -23,7 +24,8 @@ def submit_write(queue, namespace_id: int, index: int) -> int:
 
 
 def run_writes(_stack: contextlib.ExitStack, directory: Path) -> Verdict:
-    with start_cluster(directory=directory, pool_size="512M", journal_size="32M") as cluster:
+    with start_cluster(directory=directory, pool_size="512M", journal_size="32M",
+                       settings=STALL_TOLERANT_SETTINGS) as cluster:
         cluster.create_volume("data")
         host = NvmeInitiator(cluster, "db1", "data")
         namespace_id = get_namespace_id(cluster, "data")
