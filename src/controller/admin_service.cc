@@ -150,13 +150,16 @@ bool AdminService::is_key_rotation_pending() const {
   return !keys.earlier.empty() && (options_.has_new_key_file() || !unlocks_pool(keys.newest));
 }
 
-Status AdminService::reload_keys() {
+Task<Status> AdminService::reload_keys() {
   const Result<std::vector<std::string>> loaded = options_.load_master_keys();
-  if (!loaded) return make_error(ErrorCode::kFailedPrecondition, "{}", loaded.error().message);
+  // A rewrap follows, after which no other key unlocks the pool.
+  Status status = loaded ? Status() : forward_error(loaded);
+  if (status) status = co_await options_.sync_key_files();
+  if (!status) co_return make_error(ErrorCode::kFailedPrecondition, "{}", status.error().message);
   MasterKeys& keys = coordinator_.get_master_keys();
   keys.add_keys(*loaded);
   configuration_.set_key_fingerprint(compute_key_fingerprint(keys.newest));
-  return {};
+  co_return Status();
 }
 
 Task<> AdminService::advance_request_fence() {
@@ -265,7 +268,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
       status = co_await coordinator_.record_revocations(request.record_revocations());
       break;
     case proto::AdminRequest::kReloadKeys:
-      status = reload_keys();
+      status = co_await reload_keys();
       break;
     case proto::AdminRequest::kRewrapKey:
       status = co_await coordinator_.rewrap_key(request.rewrap_key());

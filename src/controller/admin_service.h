@@ -44,7 +44,7 @@ class AdminService {
   // Returns the reply's message.
   Task<Result<std::string>> execute_request(const proto::AdminRequest& request);
   Task<> advance_request_fence();
-  Status reload_keys();
+  Task<Status> reload_keys();
   [[nodiscard]] bool is_key_rotation_pending() const;
   Task<> wait_for_host_paths();
 

@@ -44,6 +44,8 @@ struct PoolNodeOptions {
   };
   // Optional. Returns the keys that a restart would find, without blocking.
   std::function<std::vector<std::string>()> get_stored_keys;
+  // Makes the key files durable without blocking the loop.
+  std::function<Task<Status>()> sync_key_files = []() -> Task<Status> { co_return Status(); };
   std::function<bool()> has_new_key_file = [] { return false; };
   // Reads the audit log of the process without blocking the loop.
   std::function<Task<Result<proto::AuditRecords>>(proto::AuditQuery)> read_audit_log =

@@ -170,35 +170,38 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
           threads = std::move(*new_threads);
         }
         return loops[index].start(
-            runtime, {.pool = pool,
-                      .controller_index = node->node_index,
-                      .incarnation = incarnation,
-                      .master_key = *master_key,
-                      .load_master_keys = std::bind_front(&KeyFileMonitor::load_keys, &key_files),
-                      .get_stored_keys = std::bind_front(&KeyFileMonitor::get_keys, &key_files),
-                      .has_new_key_file =
-                          [path = get_new_key_path(cluster)] {
-                            std::error_code error;
-                            return std::filesystem::exists(path, error);
-                          },
-                      .read_audit_log = std::bind_front(read_audit_log_on_thread, std::ref(runtime),
-                                                        node->directory),
-                      .core_count = core_count,
-                      .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
-                      .get_unix_time = get_unix_time,
-                      .get_certificate_expiry_time =
-                          [&certificate] { return certificate.get_expiry_time(); },
-                      .events = loops[index].events,
-                      .request_restart =
-                          [&](const std::string& wrapped_pool_key) {
-                            return restart_controller(restart, runtime, cluster, wrapped_pool_key);
-                          },
-                      .threads = threads,
-                      .targets = targets,
-                      .running_probe_count = running_probe_count,
-                      .speed = speed,
-                      .journal_resize = journal_file.describe_resize(
-                          index, [&restart] { restart.stop_for_restart(); })});
+            runtime,
+            {.pool = pool,
+             .controller_index = node->node_index,
+             .incarnation = incarnation,
+             .master_key = *master_key,
+             .load_master_keys = std::bind_front(&KeyFileMonitor::load_keys, &key_files),
+             .get_stored_keys = std::bind_front(&KeyFileMonitor::get_keys, &key_files),
+             .sync_key_files =
+                 std::bind_front(&KeyFileMonitor::sync_keys, &key_files, std::ref(runtime)),
+             .has_new_key_file =
+                 [path = get_new_key_path(cluster)] {
+                   std::error_code error;
+                   return std::filesystem::exists(path, error);
+                 },
+             .read_audit_log =
+                 std::bind_front(read_audit_log_on_thread, std::ref(runtime), node->directory),
+             .core_count = core_count,
+             .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
+             .get_unix_time = get_unix_time,
+             .get_certificate_expiry_time =
+                 [&certificate] { return certificate.get_expiry_time(); },
+             .events = loops[index].events,
+             .request_restart =
+                 [&](const std::string& wrapped_pool_key) {
+                   return restart_controller(restart, runtime, cluster, wrapped_pool_key);
+                 },
+             .threads = threads,
+             .targets = targets,
+             .running_probe_count = running_probe_count,
+             .speed = speed,
+             .journal_resize =
+                 journal_file.describe_resize(index, [&restart] { restart.stop_for_restart(); })});
       });
   if (!started) return started;
 
