@@ -18,7 +18,7 @@ paths:
       responses:
         '200':
           description: Success
-          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/process:
     get:
@@ -1708,6 +1708,14 @@ components:
         through: {type: string, description: 'If that is in another pool: an unmodified clone of it that was moved to this one'}
         force: {type: boolean, description: Fences the writers.}
         dry_run: {type: boolean, description: Only checks that the snapshot is of the origin.}
+    Health:
+      type: object
+      additionalProperties: false
+      properties:
+        unreachable:
+          type: array
+          items: {type: string, enum: [etcd, controllers]}
+          description: The nodes that have not answered one of several managers for 4 s. Prefer another manager.
     Process:
       type: object
       required: [name, version, start_id, failed_restart_count, restart_failure]

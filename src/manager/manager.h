@@ -3,6 +3,7 @@
 #include "manager/access/access_metrics.h"
 #include "manager/access/known_revocations.h"
 #include "manager/catalog/change_executor.h"
+#include "manager/contact_time.h"
 #include "manager/host_registry.h"
 #include "manager/known_pools.h"
 #include "manager/move_runner.h"
@@ -46,6 +47,9 @@ struct Manager {
   MoveRunner moves{*store, pools, catalog, witness};
   PendingRefusals refusals;
   AccessMetrics access_metrics;
+  // Probed only if the cluster has several managers, among which clients choose.
+  ContactTime etcd_contact;
+  ContactTime controller_contact;
   // Of the manager that this process runs. Empty in a command.
   ManagerConfig node;
   ProcessControl* process = nullptr;

@@ -6,6 +6,7 @@
 #include "manager/access/token_hosts.h"
 #include "manager/capacity_probe.h"
 #include "manager/catalog/request_records.h"
+#include "manager/pool_views.h"
 
 namespace pairstore {
 namespace {
@@ -52,6 +53,26 @@ Status index_replicas(Manager& manager, std::map<std::string, uint64_t>& known_c
   return status;
 }
 
+void probe_etcd(Manager& manager) {
+  if (manager.cluster_file.load_config().managers.size() > 1 &&
+      manager.unrecovered_store.read_key(kMembershipKey)) {
+    manager.etcd_contact.record_answer();
+  }
+}
+
+// Asks one pair, and moves on to the next if neither of its controllers answers.
+void probe_controllers(Manager& manager, size_t& pair_index) {
+  const ClusterConfig& config = manager.cluster_file.load_config();
+  if (config.managers.size() <= 1) return;
+  const PoolLocator pool{&config, pair_index % config.pairs.size(), /*pool_index=*/0};
+  const auto views = fetch_pool_views(manager.pools, {pool});
+  if (views && std::ranges::any_of(views->front().replies, &Result<proto::PoolStatus>::has_value)) {
+    manager.controller_contact.record_answer();
+  } else {
+    ++pair_index;
+  }
+}
+
 }  // namespace
 
 Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logger)) {
@@ -59,6 +80,15 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
     manager.placer.refresh_samples();
     return Status();
   });
+  start_job("probe etcd", ContactTime::kProbeInterval, [&manager] {
+    probe_etcd(manager);
+    return Status();
+  });
+  start_job("probe the controllers", ContactTime::kProbeInterval,
+            [&manager, pair_index = size_t{0}]() mutable {
+              probe_controllers(manager, pair_index);
+              return Status();
+            });
   start_job("catch up with every pool", kShortInterval, [&manager] {
     const auto is_committed = manager.store->commit_transaction({.needs_every_pool = true});
     return is_committed ? Status() : forward_error(is_committed);

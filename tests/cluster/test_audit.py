@@ -120,3 +120,20 @@ def test_text_of_a_client_cannot_forge_lines_or_reveal_a_credential(cluster):
     header, line = cluster.run("audit", "list", "--principal", "mallory").stdout.splitlines()
     assert header.split() == ["TIME", "NODE", "PRINCIPAL", "USER", "ACTION"]
     assert "\x1b" not in line and "hidden" not in line and "failed: " in line
+
+
+def test_pages_keep_records_of_equal_time_together(cluster):
+    for node in ("manager", "pair0-a"):
+        with (cluster.directory / node / "audit.log").open("a") as log:
+            for index, second in enumerate((1, 2, 2, 3)):
+                log.write(f'{{"time":"2020-01-01T00:00:0{second}.000000Z",'
+                          f'"action":"paged {node} {index}"}}\n')
+    for limit in (1, 2, 3, 5):
+        actions, options = [], ()
+        while True:
+            page = cluster.run_json("audit", "list", "--text", "paged", "--limit", limit, *options)
+            actions += [record["action"] for record in page["records"]]
+            if not page["truncated"]:
+                break
+            options = ("--until", page["records"][0]["time"])
+        assert len(actions) == len(set(actions)) == 8

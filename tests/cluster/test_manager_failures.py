@@ -223,3 +223,14 @@ def test_cluster_file_without_managers_is_usable(cluster):
     cluster.run("volume", "delete", "db")
     assert [volume["name"] for volume in cluster.run_json("volume", "list")["volumes"]] == ["copy"]
     assert "needs a manager" in cluster.run("token", "list", expected_status=1).stderr
+
+
+def test_commands_avoid_a_manager_that_cannot_reach_etcd(cluster, spare_port):
+    start_second_manager(cluster, spare_port)
+    with EtcdProxy(get_address(cluster, "etcd")) as proxy:
+        restart_manager_with_proxy(cluster, proxy)
+        cluster.create_volume("data", "1M")
+        proxy.shutdown()
+    cluster.create_volume("log", "1M")
+    assert ApiClient(cluster).send_request("GET", "/v1/health")["unreachable"][0] == "etcd"
+    assert sorted(check_catalog(cluster)) == ["data", "log"]

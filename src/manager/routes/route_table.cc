@@ -10,7 +10,14 @@ namespace {
 
 const std::vector<Route>& get_routes();
 
-Result<ApiResponse> report_health(Manager&, const ApiRequest&) { return make_json_response(); }
+Result<ApiResponse> report_health(Manager& manager, const ApiRequest&) {
+  Json health = Json::object();
+  if (manager.cluster_file.load_config().managers.size() > 1) {
+    if (!manager.etcd_contact.is_recent()) health["unreachable"].push_back("etcd");
+    if (!manager.controller_contact.is_recent()) health["unreachable"].push_back("controllers");
+  }
+  return make_json_response(health);
+}
 
 Result<ApiResponse> describe_routes(Manager&, const ApiRequest&) {
   Json routes;

@@ -39,24 +39,53 @@ Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerCo
                     manager.address.to_string(), result.error().message);
 }
 
+// Returns how many kinds of nodes the manager cannot reach, or SIZE_MAX if it does not answer. A
+// frozen manager accepts connections, so a request would otherwise use up its whole timeout.
+size_t probe_manager(const ClusterConfig& config, const ManagerConfig& manager) {
+  const auto response = send_to_manager(config, manager, {.path = "/v1/health"}, kProbeTimeout);
+  if (!response) return SIZE_MAX;
+  return parse_response(*response).value_or(Json::object()).value("unreachable", Json()).size();
+}
+
+// Moves the first of the managers with the lowest result of probe_manager() to the front, and
+// returns that result.
+size_t select_manager(const ClusterConfig& config, std::span<ManagerConfig> managers) {
+  size_t best_index = 0;
+  size_t best_result = SIZE_MAX;
+  for (size_t index = 0; index < managers.size() && best_result != 0; ++index) {
+    const size_t result = probe_manager(config, managers[index]);
+    if (result < best_result) best_index = index;
+    best_result = std::min(best_result, result);
+  }
+  std::ranges::rotate(managers, managers.begin() + static_cast<ptrdiff_t>(best_index));
+  return best_result;
+}
+
+// True if the error is one of a manager that is cut off, and others[0] then is a better one.
+bool should_try_other_manager(const ClusterConfig& config, const ManagerConfig& manager,
+                              const Error& error, std::span<ManagerConfig> others) {
+  if (others.empty() || !error.is_retryable()) return false;
+  const size_t result = probe_manager(config, manager);
+  return result != 0 && select_manager(config, others) < result;
+}
+
 // Tries at most max_manager_count managers.
 Result<Json> send_to_managers(const ClusterConfig& config, const ApiRequest& request,
                               size_t max_manager_count) {
   const Duration timeout = request.timeout + std::min(4 * request.timeout, kMaxResponseMargin);
-  // A frozen manager accepts connections, so it would otherwise use up the whole timeout.
   std::vector<ManagerConfig> managers = config.managers;
-  const auto is_responsive = [&](const ManagerConfig& manager) {
-    return managers.size() == 1 ||
-           send_to_manager(config, manager, {.path = "/v1/health"}, kProbeTimeout);
-  };
-  std::ranges::rotate(managers, std::ranges::find_if(managers, is_responsive));
+  if (managers.size() > 1) select_manager(config, managers);
   managers.resize(std::min(managers.size(), max_manager_count));
 
   std::string failures;
-  for (const ManagerConfig& manager : managers) {
-    const Result<ApiResponse> response = send_to_manager(config, manager, request, timeout);
-    if (response) return parse_response(*response);
-    failures += response.error().message + "; ";
+  for (size_t index = 0; index < managers.size(); ++index) {
+    const Result<ApiResponse> response = send_to_manager(config, managers[index], request, timeout);
+    Result<Json> body = response ? parse_response(*response) : forward_error(response);
+    if (body || (response && !should_try_other_manager(config, managers[index], body.error(),
+                                                       std::span(managers).subspan(index + 1)))) {
+      return body;
+    }
+    failures += body.error().message + "; ";
   }
   return make_error(
       ErrorCode::kUnavailable, "no manager answered: {}start one with `pairstore manager NODE`{}",
