@@ -199,6 +199,12 @@ groups:
         annotations:
           summary: "{{ $value }} tokens expire within 14 days."
 
+      - alert: PairstoreEtcdFull
+        expr: max by (job) (pairstore_manager_etcd_full) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has reached its space quota, and refuses every change."
+
       - alert: PairstoreKeyRotationUnfinished
         expr: max by (job, pair) (pairstore_pool_key_rotation_pending) > 0
         for: 1h

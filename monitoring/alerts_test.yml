@@ -579,6 +579,7 @@ tests:
       - {series: 'pairstore_manager_lock_refusals_total{node="m"}', values: 0x9 1x200}
       - {series: 'pairstore_manager_authentication_failures_total{node="m"}', values: 0+1x29 100x9}
       - {series: 'pairstore_manager_expiring_tokens{node="m"}', values: 0x9 2x9}
+      - {series: 'pairstore_manager_etcd_full{node="m"}', values: 0x9 1x9}
       - {series: 'pairstore_pool_key_rotation_pending{pair="p", pool="q"}', values: 1x100}
     alert_rule_test:
       - {alertname: PairstoreCommandRefusedByLocks, eval_time: 9m, exp_alerts: []}
@@ -603,6 +604,13 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: "2 tokens expire within 14 days."
+      - {alertname: PairstoreEtcdFull, eval_time: 9m, exp_alerts: []}
+      - alertname: PairstoreEtcdFull
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "etcd has reached its space quota, and refuses every change."
       - {alertname: PairstoreKeyRotationUnfinished, eval_time: 59m, exp_alerts: []}
       - alertname: PairstoreKeyRotationUnfinished
         eval_time: 61m

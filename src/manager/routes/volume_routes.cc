@@ -311,7 +311,12 @@ Result<ApiResponse> rename_volume(Manager& manager, const ApiRequest& request) {
     }
     return pool;
   };
-  return change_volume(manager, request, change);
+  Result<ApiResponse> response = change_volume(manager, request, change);
+  // The pool refuses a token's rename of a locked snapshot.
+  if (!response && response.error().code == ErrorCode::kPermissionDenied) {
+    ++manager.access_metrics.lock_refusal_count;
+  }
+  return response;
 }
 
 Result<ApiResponse> show_volume(Manager& manager, const ApiRequest& request) {
