@@ -18,11 +18,34 @@ Result<Uuid> parse_uuid_parameter(const ApiRequest& request) {
                     "'{}' is not a UUID; see `pairstore volume list --deleted`", text);
 }
 
+// Orders the deletions of each name by their times. Clocks step, and differ between pools, so the
+// ages decide where they differ by more than tolerance.
+void sort_deletions(std::vector<LocatedVolume>& volumes, Duration tolerance) {
+  std::ranges::stable_sort(volumes, {}, [](const LocatedVolume& volume) {
+    return std::pair(volume.info.name(), volume.info.protection().deletion().unix_milliseconds());
+  });
+  const auto is_older = [tolerance](const LocatedVolume& first, const LocatedVolume& second) {
+    const auto get_age = [](const LocatedVolume& volume) {
+      return std::chrono::milliseconds(volume.info.protection().deletion().age_milliseconds());
+    };
+    return first.info.name() == second.info.name() &&
+           second.info.protection().deletion().has_age_milliseconds() &&
+           get_age(first) > get_age(second) + tolerance;
+  };
+  // An insertion sort, because the tolerance makes is_older no strict weak order.
+  for (size_t end = 1; end < volumes.size(); ++end) {
+    for (size_t index = end; index > 0 && is_older(volumes[index], volumes[index - 1]); --index) {
+      std::swap(volumes[index], volumes[index - 1]);
+    }
+  }
+}
+
 Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& request) {
   const std::string name = get_text_parameter(request, "volume");
   if (const Status status = validate_volume_name(name); !status && !name.empty()) {
     return forward_error(status);
   }
+  const auto start_time = std::chrono::steady_clock::now();
   Result<Selection> selection =
       select_volumes(manager, kDeletedVolumeSelector, name, request.timeout);
   if (!selection) return forward_error(selection);
@@ -32,9 +55,9 @@ Result<ApiResponse> list_deleted_volumes(Manager& manager, const ApiRequest& req
            volume.pool.get_pool().name == selection->volumes.front().pool.get_pool().name;
   };
   if (!std::ranges::all_of(selection->volumes, is_from_first_pool)) {
-    std::ranges::stable_sort(selection->volumes, {}, [](const LocatedVolume& volume) {
-      return std::pair(volume.info.name(), volume.info.protection().deletion().unix_milliseconds());
-    });
+    // The pools measure the ages at different times, and round them to 1 ms.
+    sort_deletions(selection->volumes,
+                   std::chrono::steady_clock::now() - start_time + std::chrono::milliseconds(2));
   }
   Json volumes = Json::array();
   for (const LocatedVolume& volume : selection->volumes) volumes.push_back(describe_volume(volume));

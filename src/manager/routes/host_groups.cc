@@ -5,6 +5,7 @@
 #include <set>
 
 #include "manager/routes/group_mappings.h"
+#include "manager/routes/uuid_conflicts.h"
 #include "manager/routes/volume_queries.h"
 #include "protocol/host_rules.h"
 #include "protocol/protection_rules.h"
@@ -102,7 +103,10 @@ class VolumeGroupChange {
     if (*is_complete) return {};
     proto::ProtectionCommand::AnnotateVolume annotation;
     *annotation.mutable_put_host_group() = mapping;
-    Status status = annotate_volume(annotation);
+    std::set<std::string> member_names;
+    for (const auto& [name, host] : members_) member_names.insert(name);
+    Status status = check_hosts_lack_uuid(manager_, volume_name_, member_names, request_.timeout);
+    if (status) status = annotate_volume(annotation);
     for (const auto& [name, host] : members_) {
       if (status) status = grant_group_mapping(manager_, request_, volume_name_, host);
     }
@@ -253,10 +257,12 @@ Status finish_group_change(Manager& manager, const ApiRequest& request,
     status = unmap_group_volumes(manager, request, host, former_group_name, std::nullopt);
   }
   if (!status) return status;
-  return change_group_volumes(manager, host.group_name(), request.timeout,
-                              [&](const proto::VolumeInfo& volume) {
-                                return grant_group_mapping(manager, request, volume.name(), host);
-                              });
+  const auto map_volume = [&](const proto::VolumeInfo& volume) {
+    const Status check =
+        check_hosts_lack_uuid(manager, volume.name(), {host.name()}, request.timeout);
+    return check ? grant_group_mapping(manager, request, volume.name(), host) : check;
+  };
+  return change_group_volumes(manager, host.group_name(), request.timeout, map_volume);
 }
 
 std::vector<Route> list_host_group_routes() {

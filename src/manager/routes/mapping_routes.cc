@@ -1,5 +1,6 @@
 #include "manager/access/reserved_hosts.h"
 #include "manager/routes/route.h"
+#include "manager/routes/uuid_conflicts.h"
 
 namespace pairstore {
 namespace {
@@ -22,6 +23,10 @@ Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
   const auto host = status ? manager.hosts.find_host(request.parameters.at("host"), request.timeout)
                            : forward_error(status);
   status = host ? check_ordinary_host(*host, "cannot be given a volume") : forward_error(host);
+  if (status) {
+    status = check_hosts_lack_uuid(manager, request.parameters.at("name"), {host->name()},
+                                   request.timeout);
+  }
   if (!status) return forward_error(status);
   *command.mutable_map_volume()->mutable_host() = *host;
   return change_access(manager, request, command);

@@ -33,22 +33,60 @@ Task<Result<UuidHolders>> fetch_remote_holders(Runtime& runtime, const ClusterCo
   co_return holders;
 }
 
+// Only a replica gets a UUID that the cluster may already have. A deleted host's record remains.
+Result<bool> has_accepted_remote(Manager& manager, Duration timeout) {
+  const Result<HostRecords> remotes = manager.hosts.list_hosts(timeout, kRemoteHostPrefix);
+  return remotes ? Result<bool>(!remotes->empty()) : forward_error(remotes);
+}
+
+proto::MoveQuery make_uuid_query(const LocatedVolume& volume) {
+  proto::MoveQuery query;
+  query.mutable_replication()->mutable_describe()->add_volume_uuids(volume.info.identity().uuid());
+  return query;
+}
+
 }  // namespace
+
+Status check_hosts_lack_uuid(Manager& manager, const std::string& volume_name,
+                             const std::set<std::string>& host_names, Duration timeout) {
+  const Result<bool> has_remote = has_accepted_remote(manager, timeout);
+  if (!has_remote) return forward_error(has_remote);
+  if (!*has_remote || is_snapshot_name(volume_name)) return {};
+  const Result<LocatedVolume> volume = fetch_volume(manager, volume_name, timeout);
+  if (!volume)
+    return volume.error().code == ErrorCode::kNotFound ? Status() : forward_error(volume);
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  for (const auto& result :
+       manager.pools.query_moves(membership->list_member_pools(), make_uuid_query(*volume),
+                                 std::min(timeout, kOptionalAnswerTimeout))) {
+    const std::string name = result ? result->replication().uuid_holder().name() : "";
+    if (name.empty() || name == volume_name) continue;
+    const Result<LocatedVolume> other = fetch_volume(manager, name, timeout);
+    if (!other) continue;
+    for (const proto::VolumeAccess::Mapping& mapping : other->info.access().mappings()) {
+      if (!host_names.contains(mapping.host_name())) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "host '{}' has volume '{}', which has the UUID of '{}', and would take "
+                        "both for one disk; replace either by a clone",
+                        mapping.host_name(), name, volume_name);
+    }
+  }
+  return {};
+}
 
 Status check_uuid_is_free(Manager& manager, const LocatedVolume& deleted, Duration timeout) {
   const Result<Membership> membership = manager.catalog.read_membership();
-  // The record of a deleted host remains.
-  const Result<HostRecords> remotes =
-      membership ? manager.hosts.list_hosts(timeout, kRemoteHostPrefix) : forward_error(membership);
-  if (!remotes) return forward_error(remotes);
-  proto::MoveQuery query;
-  query.mutable_replication()->mutable_describe()->add_volume_uuids(deleted.info.identity().uuid());
+  const Result<bool> has_remote =
+      membership ? has_accepted_remote(manager, timeout) : forward_error(membership);
+  if (!has_remote) return forward_error(has_remote);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
-  const auto results = manager.pools.query_moves(
-      pools, query, remotes->empty() ? std::min(timeout, kOptionalAnswerTimeout) : timeout);
+  const auto results =
+      manager.pools.query_moves(pools, make_uuid_query(deleted),
+                                *has_remote ? timeout : std::min(timeout, kOptionalAnswerTimeout));
   for (size_t index = 0; index < pools.size(); ++index) {
     const auto& result = results[index];
-    if (!result && !remotes->empty()) {
+    if (!result && *has_remote) {
       return make_error(result.error().code,
                         "cannot tell whether a replica has the UUID of the deleted volume '{}': {}",
                         deleted.info.name(), result.error().message);

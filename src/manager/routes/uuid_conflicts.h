@@ -2,6 +2,8 @@
 // no cluster may have two such volumes in service. A pool checks only its own.
 #pragma once
 
+#include <set>
+
 #include "manager/routes/volume_queries.h"
 
 namespace pairstore {
@@ -9,6 +11,11 @@ namespace pairstore {
 // Fails if another volume has taken the UUID of this deleted one. If the cluster has ever accepted
 // a remote, it also fails unless every pool answers.
 Status check_uuid_is_free(Manager& manager, const LocatedVolume& deleted, Duration timeout);
+
+// Fails if a host has another volume with this one's UUID, which release 0.2.0 could create.
+// Skips a pool that does not answer at once.
+Status check_hosts_lack_uuid(Manager& manager, const std::string& volume_name,
+                             const std::set<std::string>& host_names, Duration timeout);
 
 // Fails if the remote has a volume under another name with the UUID of one of the named volumes. A
 // remote that does not answer at once passes, because the sender repeats this check before a copy.

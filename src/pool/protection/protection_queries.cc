@@ -107,7 +107,7 @@ bool fill_protection_page(const VolumeCatalog& catalog, const proto::Query& quer
   return true;
 }
 
-void add_protection_info(const VolumeCatalog& catalog, const Volume& volume,
+void add_protection_info(const VolumeCatalog& catalog, const PoolClock& clock, const Volume& volume,
                          proto::VolumeInfo& info) {
   if (!volume.has_protection()) return;
   proto::VolumeProtection& protection = *info.mutable_protection() = volume.protection();
@@ -117,6 +117,7 @@ void add_protection_info(const VolumeCatalog& catalog, const Volume& volume,
   }
   if (!protection.has_deletion()) return;
   proto::VolumeDeletion& deletion = *protection.mutable_deletion();
+  deletion.set_age_milliseconds(clock.estimate_age_milliseconds(deletion));
   *deletion.mutable_expiry() = estimate_deadline(deletion.expiry(), now);
   info.set_name(deletion.item().name());
   *info.mutable_access() = deletion.item().access();

@@ -2,6 +2,7 @@
 // schedules.
 #pragma once
 
+#include "pool/protection/pool_clock.h"
 #include "pool/state/volume_catalog.h"
 
 namespace pairstore {
@@ -13,7 +14,7 @@ bool fill_protection_page(const VolumeCatalog& catalog, const proto::Query& quer
                           proto::QueryResult& result);
 
 // Sets VolumeInfo.protection, and the name and access of a deleted volume.
-void add_protection_info(const VolumeCatalog& catalog, const Volume& volume,
+void add_protection_info(const VolumeCatalog& catalog, const PoolClock& clock, const Volume& volume,
                          proto::VolumeInfo& info);
 
 // Returns the action for the audit log.

@@ -30,8 +30,9 @@ bool is_run_due(const proto::SnapshotSchedule& schedule, int64_t unix_seconds) {
          schedule.last_period_start() > unix_seconds + kMaxClockSkewSeconds;
 }
 
-// What the snapshots that already have a run's name provide. They have arrived with a move, or are
-// from an earlier schedule of that name, which may have had other volumes or no lock.
+// What the snapshots that already have a run's name provide. They have arrived with a move, are
+// from an earlier schedule of that name, which may have had other volumes or no lock, or were taken
+// before the clock was set back.
 enum class EarlierRun : uint8_t { kNone, kIncomplete, kComplete };
 
 EarlierRun find_earlier_run(const VolumeCatalog& catalog, const proto::SnapshotSchedule& schedule,
@@ -49,7 +50,9 @@ EarlierRun find_earlier_run(const VolumeCatalog& catalog, const proto::SnapshotS
                              snapshot->snapshot_group_id() == first->snapshot_group_id());
     const bool lacks_lock = schedule.lock_seconds() > 0 && schedule.last_period_start() == 0 &&
                             !snapshot->protection().has_lock_end();
-    if (!is_same_point || lacks_lock || !is_snapshot_of(*snapshot, *catalog.find_by_name(name))) {
+    const bool is_latest = snapshot->protection().run_number() + 1 >= run.scheduled_run().number();
+    if (!is_same_point || !is_latest || lacks_lock ||
+        !is_snapshot_of(*snapshot, *catalog.find_by_name(name))) {
       is_complete = false;
     }
     if (first == nullptr) first = snapshot;

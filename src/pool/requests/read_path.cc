@@ -55,6 +55,7 @@ void add_feature_flags(const proto::Query& query, const PoolState& state, Featur
 
 ReadPath::ReadPath(Dependencies dependencies)
     : state_(dependencies.state),
+      pool_clock_(dependencies.clock, state_.get_catalog().get_pool_time()),
       store_(dependencies.store),
       cipher_(dependencies.key),
       replies_(dependencies.replies),
@@ -243,7 +244,7 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   }
   if (credential_id == kAdministratorCredentialId) {
     *info.mutable_access() = access.describe_volume(volume.id());
-    add_protection_info(state_.get_catalog(), volume, info);
+    add_protection_info(state_.get_catalog(), pool_clock_, volume, info);
   } else if (auto own = access.describe_own_writers(volume.id(), credential_id);
              own.writers_size() > 0 || own.is_shared()) {
     *info.mutable_access() = std::move(own);

@@ -3,6 +3,7 @@
 #include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
 #include "pool/moves/export_tracker.h"
+#include "pool/protection/pool_clock.h"
 #include "pool/replication.h"
 #include "pool/requests/admission_result.h"
 #include "pool/requests/read_distributor.h"
@@ -68,6 +69,7 @@ class ReadPath {
   Task<> send_allocation_map(RequestContext context);
 
   PoolState& state_;
+  PoolClock pool_clock_;
   Store& store_;
   BlockCipher cipher_;
   ReplyQueue& replies_;

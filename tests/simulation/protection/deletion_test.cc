@@ -77,6 +77,22 @@ TEST_F(DeletionTest, NewHostOfTheSameNameInheritsNoMapping) {
   EXPECT_EQ(query_volume("data").access().mappings_size(), 0);
 }
 
+TEST_F(DeletionTest, AgeIgnoresStepsOfTheClockAndIncludesOutages) {
+  const auto get_age_seconds = [this] {
+    return query_volume("/deleted/data").protection().deletion().age_milliseconds() / 1000;
+  };
+  run_for(1s);
+  ASSERT_EQ(run_command(make_deletion("data")), kOk);
+  for (const Duration offset : {-1h, 1h, 0h}) {
+    const uint64_t age_seconds = get_age_seconds();
+    set_wall_clock_offset(offset);
+    run_for(2s);
+    EXPECT_EQ(get_age_seconds(), age_seconds + 2);
+  }
+  stop_pool_for(20s);
+  EXPECT_GE(get_age_seconds(), 26);
+}
+
 TEST_F(DeletionTest, NameIsFreeAtOnce) {
   ASSERT_EQ(run_command(make_deletion("data")), kOk);
   add_volume("data", kMiB);

@@ -188,6 +188,19 @@ TEST_F(ScheduleTest, RecreatedScheduleSnapshotsAllOfItsVolumesAtOnePoint) {
   EXPECT_EQ(family.volumes(1).snapshot_group_size(), 3);
 }
 
+TEST_F(ScheduleTest, PeriodThatAWrongClockHasAnticipatedGetsAnotherSnapshot) {
+  create_schedule(10);
+  set_wall_clock_offset(50 * kInterval);
+  run_for(1s);
+  set_wall_clock_offset({});
+  run_until_period(1);
+  ASSERT_THAT(list_periods("data"), ElementsAre(0, 1, 50));
+  const size_t count = list_names("data@").size();
+  set_wall_clock_offset(49 * kInterval);
+  run_for(3s);
+  EXPECT_EQ(list_names("data@").size(), count + 1);
+}
+
 TEST_F(ScheduleTest, FailedRunStillPrunesSnapshotsWhoseLocksHaveEnded) {
   create_schedule(1, /*lock_seconds=*/25);
   run_until_period(1);
