@@ -442,13 +442,20 @@ class VolumeClient final : public MoveFollowingClient {
     co_return co_await follow_redirect(status);
   }
 
+  Task<Result<proto::MoveQueryResult>> locate_in_source(bool is_read_only) {
+    const bool has_left = has_unfollowed_move();
+    const auto result = co_await locate_volume(location_, is_read_only);
+    if (result && has_left && !result->has_redirect())
+      co_return forward_error(make_reversion_error());
+    co_return result;
+  }
+
   // With an error in fence_status, the client follows only to read.
   Task<Status> follow_redirect(Status fence_status) {
     const Location source = location_;
-    const bool has_left = has_unfollowed_move();
-    const auto result = co_await locate_volume(source, /*is_read_only=*/!fence_status);
+    const auto result = co_await locate_in_source(/*is_read_only=*/!fence_status);
     if (!result) co_return forward_error(result);
-    if (!result->has_redirect()) co_return has_left ? make_reversion_error() : Status();
+    if (!result->has_redirect()) co_return Status();
     const Result<PoolClient*> client = co_await activate_destination(result->redirect());
     if (!client) co_return forward_error(client);
     if (location_ != source) co_return Status();
@@ -467,8 +474,8 @@ class VolumeClient final : public MoveFollowingClient {
     const auto identity_check = check_identity(destination);
     const auto admission = co_await (*client)->query_move(query);
     const Result<bool> identity = co_await identity_check;
-    Status check = admission ? Status() : forward_error(admission);
-    if (check && !identity) check = forward_error(identity);
+    Status check = identity ? Status() : forward_error(identity);
+    if (!admission) check = forward_error(admission);
     if (!check && check.error().code == ErrorCode::kNotFound) {
       const Result<bool> is_reverted = co_await is_move_reverted(source, query.move_id());
       if (!is_reverted) co_return forward_error(is_reverted);
@@ -481,19 +488,25 @@ class VolumeClient final : public MoveFollowingClient {
       if (location_ != source) co_return Status();
       if (!joined) co_return joined;
     }
-    if (expected_.move_history &&
-        !expected_.move_history->record_move(addresses_.size() - 1, query.move_id())) {
-      co_return make_reversion_error();
-    }
+    const Status status = enter_destination(destination, result->redirect());
+    if (!status) co_return status;
     is_identity_checked_ = *identity;
+    if (fence_status_) fence_status_ = std::move(fence_status);
+    co_return Status();
+  }
+
+  Status enter_destination(Location destination, const proto::MoveQueryResult::Redirect& redirect) {
+    if (expected_.move_history &&
+        !expected_.move_history->record_move(addresses_.size() - 1, redirect.move_id())) {
+      return make_reversion_error();
+    }
     if (on_resumption_) {
       on_resumption_();
       forward_resumptions(*destination.client);
     }
     location_ = destination;
-    addresses_.push_back({result->redirect().destination().pool_name(), destination.volume_id});
-    if (fence_status_) fence_status_ = std::move(fence_status);
-    co_return Status();
+    addresses_.push_back({redirect.destination().pool_name(), destination.volume_id});
+    return {};
   }
 
   // The writer claim has moved too. The new session joins it before it writes, so that its end
