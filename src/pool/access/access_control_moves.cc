@@ -108,6 +108,7 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
   }
   for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) {
     fence.clear_last_client_id();
+    if (catalog_.is_strict()) fence.clear_exempt_client_id();
     // A fenced initiator can reach either controller of another pair from its second address.
     if (claims_.has_single_writers() && fence.has_identity() && !access.has_same_controllers() &&
         fence.identity().controller_mask() != kBothControllersMask) {

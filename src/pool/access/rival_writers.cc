@@ -51,6 +51,16 @@ void WriterClaims::fence_rival(VolumeId volume_id, const WriterIdentity& rival,
   VolumeClaim::WriterMap& writers = get_mutable_claim(volume_id).writers;
   auto successor_entry = writers.extract(successor.identity);
   fence_clients(volume_id, rival, successor.first_client_id);
+  // From feature level 6, the fence also spares the sessions of the successor's other threads.
+  if (catalog_.is_strict() && !successor_entry.empty()) {
+    proto::VolumeAccess::Fence& fence = get_mutable_claim(volume_id).fences.at(rival);
+    for (const ClientId client_id : successor_entry.mapped().client_ids) {
+      fence.add_unaffected_client_ids(sessions_.get_owner(client_id).first_client_id);
+    }
+    for (const ClientId client_id : successor_entry.mapped().expired_client_ids) {
+      fence.add_unaffected_client_ids(client_id);
+    }
+  }
   writers.insert(std::move(successor_entry));
 }
 

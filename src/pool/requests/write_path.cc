@@ -141,14 +141,7 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context,
   const auto volume = permission ? state_.get_catalog().check_write_range(
                                        request.volume_id, request.offset, request.length)
                                  : forward_error(permission);
-  if (const Status order = volume ? arbiter_.check_gateway_write(request) : Status(); !order) {
-    if (order.error().is_retryable()) {
-      replies_.send_immediate_reply(context, forward_error(order));
-    } else {
-      refuse_request(context, order.error());
-    }
-    return AdmissionResult::kAdmitted;
-  }
+  if (volume && try_refuse_gateway_write(context)) return AdmissionResult::kAdmitted;
   if (volume && comparisons_.is_range_locked(context)) {
     record_probe("write.waits_for_comparison");
     return AdmissionResult::kFlowMustWait;
@@ -186,6 +179,17 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context,
   acknowledge_after_commit(context, std::move(status));
   writer_.finish_request();
   return AdmissionResult::kAdmitted;
+}
+
+bool WritePath::try_refuse_gateway_write(const RequestContext& context) {
+  const Status status = arbiter_.check_gateway_write(context.request);
+  if (status) return false;
+  if (status.error().is_retryable()) {
+    replies_.send_immediate_reply(context, forward_error(status));
+  } else {
+    refuse_request(context, status.error());
+  }
+  return true;
 }
 
 Status WritePath::append_write(const RecordHeader& header, const Volume& volume,
@@ -257,6 +261,17 @@ void WritePath::refuse_retry(const RequestContext& context,
                           comparison.offset()));
 }
 
+Status WritePath::check_host_command(CredentialId credential_id,
+                                     const proto::Command& command) const {
+  Status status = check_sender_command(state_, credential_id, command);
+  if (status) status = check_feature_level(command);
+  if (status) status = exports_.check_command(command);
+  if (status) status = protection_.check_command(command);
+  if (status) status = check_replica_admission(state_, pool_, credential_id, command);
+  if (status) status = check_mapping_limit(state_, pool_.get_pool(), command);
+  return status;
+}
+
 AdmissionResult WritePath::try_execute_command(const RequestContext& context, ByteSpan payload) {
   const auto host_command = parse_message<proto::Command>(payload);
   if (!host_command) {
@@ -266,12 +281,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
                                            payload.size())});
     return AdmissionResult::kAdmitted;
   }
-  Status status = check_sender_command(state_, context.credential_id, *host_command);
-  if (status) status = check_feature_level(*host_command);
-  if (status) status = exports_.check_command(*host_command);
-  if (status) status = protection_.check_command(*host_command);
-  if (status) status = check_replica_admission(state_, pool_, context.credential_id, *host_command);
-  if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
+  Status status = check_host_command(context.credential_id, *host_command);
   if (status && !writer_.has_generation_for(*host_command)) {
     record_probe("command.waits_for_generation");
     return AdmissionResult::kFlowMustWait;

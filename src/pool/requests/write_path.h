@@ -57,6 +57,8 @@ class WritePath {
   // For the opcodes of is_block_change().
   AdmissionResult try_execute_write(const RequestContext& context,
                                     const RequestPayload& request_payload);
+  // Answers the request and returns true if WriterArbiter::check_gateway_write() fails.
+  bool try_refuse_gateway_write(const RequestContext& context);
   // Appends the record of a block change.
   Status append_write(const RecordHeader& header, const Volume& volume,
                       const RequestPayload& request_payload);
@@ -71,6 +73,8 @@ class WritePath {
                                              const proto::AppliedComparison& comparison);
   void refuse_retry(const RequestContext& context, const proto::AppliedComparison& comparison);
   AdmissionResult try_execute_command(const RequestContext& context, ByteSpan payload);
+  [[nodiscard]] Status check_host_command(CredentialId credential_id,
+                                          const proto::Command& command) const;
   [[nodiscard]] Status check_feature_level(const proto::Command& command) const;
   // Journals the limit that follows from the pool's capacity, so that a replay applies the same.
   void update_max_entry_count();

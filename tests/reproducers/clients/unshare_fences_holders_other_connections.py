@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Extended: it needs a gateway with two threads. SingleWriterTest covers the bug.
 """After `volume unshare`, the first to write takes the claim, and only the others are fenced.
 
 Trigger: a library process and a gateway of one machine write a shared volume. The gateway's client

@@ -17,6 +17,10 @@ class VolumeClientTest : public testing::Test, public MoveCluster {
         pairs[pair_index].get_pool(), info.id(), name, info.size_bytes(), false, info.identity()};
   }
 
+  proto::VolumeAccess describe_access(size_t pair_index) {
+    return list_volumes(pair_index, "data").volumes(0).access();
+  }
+
   PoolClient& open_volume(const VolumeDescription& volume) {
     EXPECT_TRUE(world.run_task(client_.claim_volume(volume, AttachMode::kDefault)));
     return client_.get_volume_client(volume);
@@ -79,6 +83,22 @@ TEST_F(VolumeClientTest, ClientThatHasNotFollowedARevertedMoveFailsWithItsSiblin
   EXPECT_EQ(world.run_task(read_sectors(idle, first_sector_)).error().code, ErrorCode::kDataLoss);
   EXPECT_EQ(world.run_task(write_sectors(idle, first_sector_, 2)).error().code,
             ErrorCode::kDataLoss);
+}
+
+TEST_F(VolumeClientTest, MovedFenceExemptsNoSessionOfTheDestination) {
+  for (const uint64_t machine_id : {7, 8}) {
+    const WriterIdentity identity{
+        .machine_name = "host", .machine_id = machine_id, .boot_id = machine_id};
+    PoolClient& writer = add_host(volume_id_, {.identity = identity});
+    ASSERT_TRUE(world.run_task(writer.attach_volume(volume_id_, /*is_forced=*/true)));
+  }
+  const proto::VolumeAccess source = describe_access(0);
+  ASSERT_EQ(source.fences_size(), 1);
+  ASSERT_NE(source.fences(0).exempt_client_id(), 0);
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  const proto::VolumeAccess destination = describe_access(1);
+  ASSERT_EQ(destination.fences_size(), 1);
+  EXPECT_EQ(destination.fences(0).exempt_client_id(), 0);
 }
 
 TEST_F(VolumeClientTest, ClosureWaitsForAWriteThatFollowsAMove) {

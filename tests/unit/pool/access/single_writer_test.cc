@@ -161,6 +161,24 @@ TEST_F(SingleWriterTest, AStartFencesOnlyTheOlderSessionsOfItsGateway) {
   EXPECT_EQ(write_sector(*connect_as(beta_)), kOk);
 }
 
+TEST_F(SingleWriterTest, UnsharingSparesEverySessionOfTheGatewayThatWritesFirst) {
+  ASSERT_EQ(map_with_option(alpha_, /*allows_duplicate_writes=*/true), kOk);
+  ASSERT_EQ(set_shared(true), kOk);
+  const Client library = start_writer("");
+  const WriterIdentity identity{
+      .machine_name = "one", .machine_id = 2, .boot_id = 3, .socket_path = "/a"};
+  std::array<Client, 2> threads;
+  for (Client& client : threads) {
+    client =
+        create_pool_client(cluster_.get_runtime(), get_pool_as(alpha_), {.identity = identity});
+    ASSERT_EQ(write_sector(*client), kOk);
+  }
+  ASSERT_EQ(write_sector(*library), kOk);
+  ASSERT_EQ(set_shared(false), kOk);
+  for (const Client& client : threads) EXPECT_EQ(write_sector(*client), kOk);
+  EXPECT_EQ(write_sector(*library), kReservationConflict);
+}
+
 TEST_F(SingleWriterTest, AGatewayOfAHostNeedsTheOptionInItsMapping) {
   ASSERT_EQ(set_shared(true), kOk);
   EXPECT_EQ(write_sector(*start_writer("")), kOk);
