@@ -272,18 +272,32 @@ ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
 
   record_probe("replication.update_committed");
   OperationList operations;
+  publish_images(state, is_strict, operations);
+  for (const std::string& name : state.volume_names()) {
+    const auto get_name = [](const State::Image& image) { return image.volume().name(); };
+    if (std::ranges::count(update.images(), name, get_name) == 0 &&
+        catalog_.find_by_name(name) != nullptr) {
+      remove_member(state, name, operations);
+    }
+  }
+  retire_earlier_points(state, command.released_point_id(), operations);
+  return operations;
+}
+
+void ReplicationTable::publish_images(const State& state, bool is_strict,
+                                      OperationList& operations) {
   std::map<VolumeId, Predecessor> predecessors;  // By staging ID.
-  for (const State::Image& image : update.images()) {
+  for (const State::Image& image : state.update().images()) {
     const Volume* volume = is_strict ? find_predecessor(state, image.volume()) : nullptr;
-    if (volume != nullptr)
-      predecessors[image.id()] = {*volume, access_.describe_volume(volume->id())};
+    if (volume == nullptr) continue;
+    predecessors[image.id()] = {*volume, access_.describe_volume(volume->id())};
   }
   // First, so that no two volumes have one UUID, even if the source has swapped names.
   for (const auto& [staging_id, predecessor] : predecessors) {
     const Volume* volume = catalog_.find_by_id(predecessor.volume.id());
     if (volume != nullptr) remove_replaced_volume(*volume, operations);
   }
-  for (const State::Image& image : update.images()) {
+  for (const State::Image& image : state.update().images()) {
     const Volume* volume = catalog_.find_by_name(image.volume().name());
     if (volume != nullptr && volume->uuid() != image.volume().uuid()) {
       remove_replaced_volume(*volume, operations);
@@ -292,21 +306,18 @@ ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
     publish_image(image, entry == predecessors.end() ? nullptr : &entry->second, is_strict,
                   operations);
   }
-  for (const std::string& name : state.volume_names()) {
-    const auto get_name = [](const State::Image& image) { return image.volume().name(); };
-    if (std::ranges::count(update.images(), name, get_name) == 0 &&
-        catalog_.find_by_name(name) != nullptr) {
-      remove_member(state, name, operations);
-    }
-  }
+}
+
+void ReplicationTable::retire_earlier_points(const State& state, uint64_t released_point_id,
+                                             OperationList& operations) {
   for (const State::Point& point : state.points()) {
     for (const State::Image& image : point.images()) {
-      const State::Image* successor = find_image(&update, image.volume());
+      const State::Image* successor = find_image(&state.update(), image.volume());
       if (successor == nullptr) continue;
       const bool is_superseded =
           &point != &*state.points().rbegin() ||
           supersedes_newest_point(state, successor->volume(), state.update_base_point_id(),
-                                  command.released_point_id());
+                                  released_point_id);
       if (!is_superseded) {
         catalog_.update_protection(image.id(), &proto::VolumeProtection::clear_recovery_point);
       } else if (!image.is_retained()) {
@@ -314,7 +325,6 @@ ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
       }
     }
   }
-  return operations;
 }
 
 const Volume* ReplicationTable::find_predecessor(const State& state,

@@ -65,9 +65,12 @@ class ReplicationTable {
                                             const proto::ReplicatedVolume& volume,
                                             bool is_strict) const;
   Operations begin_update(const State& state, proto::ReplicationMembership membership,
-                          const Command& command);
+                          const Command& request);
   Status save_progress(const State& state, const Command::UpdateProgress& progress);
   Operations commit_update(const State& state, const Command& command);
+  void publish_images(const State& state, bool is_strict, OperationList& operations);
+  void retire_earlier_points(const State& state, uint64_t released_point_id,
+                             OperationList& operations);
   // Returns the member with the UUID of source, or else with its name. Null if there is none, or if
   // it has both.
   [[nodiscard]] const Volume* find_predecessor(const State& state,
