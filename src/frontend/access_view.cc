@@ -11,6 +11,7 @@ static_assert(kMaxMappedVolumeCount == kMaxVolumeCount);
 
 MappedVolume add_target_identity(MappedVolume volume, const proto::TargetIdentity& identity) {
   volume.port_group_offset = static_cast<uint16_t>(identity.port_group_offset());
+  volume.scsi_uuid = get_scsi_uuid(volume.uuid.to_bytes(), identity);
   if (!identity.has_subsystem()) return volume;
   volume.subsystem = SubsystemName::from_message(identity.subsystem());
   volume.namespace_id = identity.namespace_id();
@@ -156,6 +157,7 @@ MovedSubsystems list_moved_subsystems(const PoolState& state) {
     subsystems[nqn].insert(SubsystemName::from_message(identity.subsystem()));
   };
   for (const auto& [volume_id, identity] : access.get_target_identities()) {
+    if (!identity.has_subsystem()) continue;
     const proto::VolumeAccess volume = access.describe_volume(volume_id);
     for (const auto& mapping : volume.mappings()) add_subsystem(mapping.host_name(), identity);
   }

@@ -45,6 +45,7 @@ struct MappedVolume {
   std::optional<SubsystemName> subsystem;
   uint32_t namespace_id = 0;
   uint16_t port_group_offset = 0;
+  Uuid scsi_uuid;
 
   [[nodiscard]] bool is_standby() const { return standby_phase.has_value(); }
   bool operator==(const MappedVolume&) const = default;

@@ -80,6 +80,8 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
        Feature::kRemoteReplication, "replications"},
       {needs_strict_replication(host_command.protection().replication()),
        Feature::kStrictReplication, "this command of a replication"},
+      {!moved_access.target_identity().scsi_uuid().empty(), Feature::kStrictReplication,
+       "the SCSI identifiers of replicas"},
       {!host.replica_pair_names().empty(), Feature::kStrictReplication, "the pairs of a remote"},
   };
   for (const auto& [is_present, feature, name] : parts) {

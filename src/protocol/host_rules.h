@@ -1,6 +1,7 @@
 // Rules for registered hosts that both the manager and the pool enforce.
 #pragma once
 
+#include "base/uuid.h"
 #include "protocol/label_rules.h"
 #include "protocol/principal.h"
 #include "protocol/volume_rules.h"
@@ -82,6 +83,12 @@ inline Status validate_host_record(const proto::HostRecord& host) {
 
 // Starts the name of the host with which a token attaches volumes.
 inline constexpr std::string_view kTokenHostPrefix = "token.";
+
+// Returns the UUID from which the SCSI identifiers of the volume with volume_uuid derive.
+inline Uuid get_scsi_uuid(const std::string& volume_uuid, const proto::TargetIdentity& identity) {
+  return Uuid::from_bytes(identity.scsi_uuid().empty() ? volume_uuid : identity.scsi_uuid())
+      .value_or(Uuid());
+}
 
 inline bool is_host_deleted(const proto::HostRecord& host) { return host.credential_id() == 0; }
 

@@ -61,6 +61,12 @@ inline bool is_replication_late(uint64_t lag_milliseconds, uint64_t interval_sec
   return lag_milliseconds / std::milli::den >= (2 * interval_seconds) + kToleranceSeconds;
 }
 
+// Allows for the difference between two clocks that are synchronized.
+inline bool is_in_future(int64_t unix_milliseconds, int64_t now_unix_milliseconds) {
+  constexpr int64_t kToleranceMilliseconds = 1000;
+  return unix_milliseconds > now_unix_milliseconds + kToleranceMilliseconds;
+}
+
 // True for the commands that a remote sends.
 inline bool is_update_command(const proto::ReplicationCommand& command) {
   return command.has_begin_update() || command.has_save_progress() || command.has_commit_update();

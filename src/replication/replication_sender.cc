@@ -159,9 +159,13 @@ Task<Result<Duration>> ReplicationSender::update_replica() {
   }
   const proto::RecoveryPoint remote_point = get_newest_point(remote_.get_state());
   report_.set_remote_state(ReplicationReport::ACCEPTING);
-  report_recovery_point(
-      is_own_final_point(remote_.get_state()) ? nullptr : find_newest_point(remote_.get_state()));
-  if (find_point(local_, remote_point.id()) != nullptr) report_.set_is_established(true);
+  // The replica's copy of a point has another time if this site's clock is ahead.
+  const State::Point* common = find_point(local_, remote_point.id());
+  const State::Point* newest = find_newest_point(remote_.get_state());
+  report_recovery_point(is_own_final_point(remote_.get_state()) ? nullptr : newest);
+  if (common != nullptr)
+    report_.set_recovery_unix_milliseconds(common->point().unix_milliseconds());
+  if (common != nullptr) report_.set_is_established(true);
   const bool is_checkpointed = track_remote_checkpoints();
   if (has_final_point(local_) && get_newest_point(local_).id() == remote_point.id()) {
     if (!is_checkpointed) co_return kFinalCheckpointPollInterval;
@@ -287,7 +291,7 @@ const proto::ReplicationState::Point* ReplicationSender::find_unsent_point() con
 Duration ReplicationSender::get_time_until_next_point() const {
   const proto::RecoveryPoint& point = get_newest_point(remote_.get_state());
   const Duration age =
-      runtime_.get_unix_time() - std::chrono::milliseconds(point.unix_milliseconds());
+      runtime_.get_unix_time() - std::chrono::milliseconds(report_.recovery_unix_milliseconds());
   // A negative age follows a step of the wall clock. The replica learns of a promotion only from a
   // point, and until then would take the same generation at its own.
   if (local_.membership().role() == ReplicationMembership::DEMOTED ||

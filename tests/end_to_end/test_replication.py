@@ -10,6 +10,7 @@ from harness.api import ApiClient
 from harness.cluster import CONTROLLERS
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.iscsi_initiator import create_iscsi_host
 from harness.nvme_initiator import SECTOR_SIZE, SUCCESS, NvmeInitiator, wait_for_path
 from harness.sites import connect_sites, get_replication, wait_for_state, wait_for_update
 from harness.waiting import wait_until
@@ -127,6 +128,22 @@ def test_nvme_host_of_the_destination_is_served_only_after_the_promotion(east, w
     west.run("replication", "promote", "records")
     assert path.read_sector(namespace_id).data == contents[:SECTOR_SIZE]
     assert path.write_sector(namespace_id, b"a") == SUCCESS
+
+
+def test_replica_has_a_wwid_of_its_own(east, west):
+    start_replication(east, west)
+    wwids = []
+    for site in (east, west):
+        host = create_iscsi_host(site, "db1")
+        site.run("volume", "map", "data", "db1")
+        [entry] = site.run_json("iscsi", "list", "--host", "db1")["luns"]
+        lun = host.find_lun("data")
+        session = host.log_in(0)
+        page = session.execute(lun, bytes([0x12, 1, 0x83, 0, 255, 0]), read_size=255).data
+        session.close()
+        assert entry["wwid"] == "3" + page[8:24].hex()
+        wwids.append(entry["wwid"])
+    assert wwids[0] != wwids[1]
 
 
 def test_credential_is_rotated_revoked_and_never_logged(east, west):

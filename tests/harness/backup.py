@@ -14,6 +14,7 @@ def back_up_snapshot(cluster: Cluster, snapshot: str, output_directory: Path,
     environment = {**os.environ, "PAIRSTORE": str(cluster.binary),
                    "PAIRSTORE_CONFIG": str(cluster.config_path)}
     script_path = REPOSITORY_ROOT / "examples" / "back_up_snapshot.sh"
-    subprocess.run([str(script_path), snapshot, str(output_directory), *([base] if base else [])],
+    subprocess.run([*cluster.command_prefix, str(script_path), snapshot, str(output_directory),
+                    *([base] if base else [])],
                    env=environment, check=True, timeout=COMMAND_TIMEOUT_SECONDS)
     return output_directory / f"{snapshot}.qcow2"

@@ -43,7 +43,7 @@ void append_luns(const PoolView& view, const proto::QueryResult& volumes,
   for (const proto::VolumeInfo& volume : volumes.volumes()) {
     for (const proto::VolumeAccess::Mapping& mapping : volume.access().mappings()) {
       if (mapping.host_name() != host_name || !mapping.has_lun()) continue;
-      const Uuid uuid = Uuid::from_bytes(volume.identity().uuid()).value_or(Uuid());
+      const Uuid uuid = get_scsi_uuid(volume.identity().uuid(), volume.target_identity());
       entries[mapping.lun()] = {{"volume", volume.name()},
                                 {"target", target},
                                 {"lun", mapping.lun()},

@@ -47,8 +47,9 @@ void append_designators(DataBuilder& page, const LogicalUnit& unit, const Target
   const DataBuilder group_id =
       DataBuilder().append_field(4, unit.volume.port_group_offset + port.get_id());
   append_designator(
-      0x01'03, view_as_bytes(absl::HexStringToBytes(format_volume_designator(unit.volume.uuid))));
-  append_designator(0x02'01, view_as_bytes(std::string(kVendor) + unit.volume.uuid.to_text()));
+      0x01'03,
+      view_as_bytes(absl::HexStringToBytes(format_volume_designator(unit.volume.scsi_uuid))));
+  append_designator(0x02'01, view_as_bytes(std::string(kVendor) + unit.volume.scsi_uuid.to_text()));
   append_designator(0x51'94, port_id.get_bytes());   // The relative target port.
   append_designator(0x51'95, group_id.get_bytes());  // The target port group.
   append_designator(0x53'98, view_as_bytes(pad_name(port.get_options().get_port_name())));
@@ -79,7 +80,7 @@ std::optional<DataBuilder> build_vpd_page(VpdPage code, const LogicalUnit& unit,
       }
       break;
     case kSerialNumber:
-      page.append_data(view_as_bytes(unit.volume.uuid.to_text()));
+      page.append_data(view_as_bytes(unit.volume.scsi_uuid.to_text()));
       break;
     case kIdentification:
       append_designators(page, unit, port);

@@ -6,6 +6,7 @@
 #include "frontend/nvme/identifiers.h"
 #include "host/client/pool_client.h"
 #include "host/initiator/iscsi_initiator.h"
+#include "protocol/host_rules.h"
 #include "protocol/volume_identity.h"
 #include "runtime/linux/socket.h"
 #include "runtime/linux/tcp_connections.h"
@@ -35,7 +36,8 @@ PoolConnector::PoolConnector(UringRuntime& runtime, const PoolLocator& pool,
 
 std::string PoolConnector::format_device_path(const proto::VolumeInfo& volume) const {
   if (identity_) return format_nvme_device_path(format_volume_uuid(volume.identity()));
-  return format_iscsi_device_path(Uuid::from_bytes(volume.identity().uuid()).value_or(Uuid()));
+  return format_iscsi_device_path(
+      get_scsi_uuid(volume.identity().uuid(), volume.target_identity()));
 }
 
 Task<Status> PoolConnector::scan_volumes() {

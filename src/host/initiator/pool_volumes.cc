@@ -2,6 +2,7 @@
 
 #include "frontend/nvme/identifiers.h"
 #include "frontend/scsi/inquiry.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 
@@ -29,7 +30,7 @@ std::set<std::pair<std::optional<uint32_t>, std::string>> PoolVolumes::list_unit
   std::set<std::pair<std::optional<uint32_t>, std::string>> units;
   const auto add_unit = [&units](const auto& message, const std::string& uuid) {
     units.emplace(message.has_lun() ? std::optional(message.lun()) : std::nullopt,
-                  scsi::format_volume_designator(Uuid::from_bytes(uuid).value_or(Uuid())));
+                  scsi::format_volume_designator(get_scsi_uuid(uuid, message.target_identity())));
   };
   for (const auto& volume : listing_.volumes()) add_unit(volume, volume.identity().uuid());
   for (const auto& standby : listing_.standby_mappings()) add_unit(standby, standby.volume_uuid());

@@ -92,11 +92,11 @@ proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id,
       reservation.change_count() > 0) {
     *access.mutable_persistent_reservation() = reservation;
   }
-  const auto mappings = mappings_by_volume_.find(volume_id);
-  if (mappings == mappings_by_volume_.end()) return access;
   if (target_identities_.contains(volume_id)) {
     *access.mutable_target_identity() = target_identities_.at(volume_id);
   }
+  const auto mappings = mappings_by_volume_.find(volume_id);
+  if (mappings == mappings_by_volume_.end()) return access;
   for (const auto& [host_name, options] : mappings->second) {
     proto::VolumeAccess::Mapping& mapping = *access.add_mappings();
     mapping.set_host_name(host_name);
@@ -192,6 +192,7 @@ void AccessControl::remove_volume(VolumeId volume_id) {
   const proto::VolumeAccess access = describe_volume(volume_id);
   for (const auto& mapping : access.mappings()) remove_mapping(volume_id, mapping.host_name());
   mappings_by_volume_.erase(volume_id);
+  target_identities_.erase(volume_id);
   claims_.remove_volume(volume_id);
   persistent_reservations_.remove_volume(volume_id);
 }
@@ -212,6 +213,7 @@ void AccessControl::load_volume(VolumeId volume_id, const proto::VolumeAccess& a
   if (access.has_target_identity() && !mappings_by_volume_[volume_id].empty()) {
     target_identities_[volume_id] = access.target_identity();
   }
+  set_scsi_uuid(volume_id, access.target_identity().scsi_uuid());
 }
 
 }  // namespace pairstore

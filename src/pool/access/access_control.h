@@ -74,7 +74,7 @@ class AccessControl {
   [[nodiscard]] const std::map<VolumeId, proto::TargetIdentity>& get_target_identities() const {
     return target_identities_;
   }
-  // Empty unless the volume has moved here under a stock host.
+  // Empty unless the volume has moved here under a stock host, or began as a replica.
   [[nodiscard]] const proto::TargetIdentity& get_target_identity(VolumeId volume_id) const;
   [[nodiscard]] bool has_stock_session(const proto::HostRecord& host) const {
     return sessions_.has_stock_session(host.credential_id());
@@ -181,6 +181,8 @@ class AccessControl {
     claims_.set_shared(volume_id, is_shared);
     invalidate_views(volume_id);
   }
+  // See TargetIdentity.scsi_uuid.
+  void set_scsi_uuid(VolumeId volume_id, std::string uuid);
   // Call when a volume has changed in a way that its hosts can see.
   void invalidate_views(VolumeId volume_id);
   [[nodiscard]] const ViewVersions& get_view_versions() const { return view_versions_; }

@@ -210,7 +210,11 @@ void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_n
   if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
     mappings_by_credential_[host->credential_id()].erase(volume_id);
   }
-  if (mappings_by_volume_[volume_id].empty()) target_identities_.erase(volume_id);
+  if (mappings_by_volume_[volume_id].empty()) {
+    std::string scsi_uuid = get_target_identity(volume_id).scsi_uuid();
+    target_identities_.erase(volume_id);
+    set_scsi_uuid(volume_id, std::move(scsi_uuid));
+  }
   const MappingOptions& options = mapping.mapped();
   if (options.lun) release_lun(host_name, *options.lun, options.is_read_only);
 }

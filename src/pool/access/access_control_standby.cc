@@ -16,6 +16,12 @@ const proto::TargetIdentity& AccessControl::get_target_identity(VolumeId volume_
                                            : entry->second;
 }
 
+void AccessControl::set_scsi_uuid(VolumeId volume_id, std::string uuid) {
+  if (uuid.empty()) return;
+  target_identities_[volume_id].set_scsi_uuid(std::move(uuid));
+  pages_.invalidate_volume(volume_id);
+}
+
 void AccessControl::add_standby_mappings(const proto::StandbyMapping& fields,
                                          const proto::VolumeAccess& access) {
   for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
@@ -77,7 +83,9 @@ void AccessControl::release_standby_mappings(uint64_t move_id) {
 }
 
 void AccessControl::adopt_standby_mappings(VolumeId volume_id, proto::VolumeAccess& access) {
+  const std::string scsi_uuid = access.target_identity().scsi_uuid();
   access.clear_target_identity();
+  if (!scsi_uuid.empty()) access.mutable_target_identity()->set_scsi_uuid(scsi_uuid);
   for (proto::VolumeAccess::Mapping& mapping : *access.mutable_mappings()) {
     mapping.clear_lun();
     const auto host = standby_mappings_.find(mapping.host_name());

@@ -1,10 +1,12 @@
 // The part of ReplicationTable that a remote source commands. It trusts nothing in those commands.
+#include <cstring>
 #include <set>
 
 #include "base/test_hooks.h"
 #include "base/uuid.h"
 #include "config/units.h"
 #include "pool/replicas/replication_table.h"
+#include "protocol/principal.h"
 
 namespace pairstore {
 namespace {
@@ -54,6 +56,14 @@ Status check_sender_release(const proto::ReplicationState& state,
                     "before a failover, stop its hosts, and run 'pairstore replication delete {}' "
                     "here; otherwise upgrade both controllers of this pool",
                     command.name());
+}
+
+// The UUID of a staging volume is of this pool alone, but passes to the point's snapshot.
+std::string derive_scsi_uuid(const Volume& staging) {
+  const Bytes digest = compute_hmac_sha256(staging.uuid(), view_as_bytes(std::string("scsi")));
+  std::string uuid(staging.uuid().size(), '\0');
+  std::memcpy(uuid.data(), digest.data(), std::min(uuid.size(), digest.size()));
+  return uuid;
 }
 
 Status check_progress(const proto::ReplicationState& state,
@@ -219,6 +229,11 @@ ReplicationTable::Operations ReplicationTable::begin_update(const State& state,
   proto::ReplicaStaging staging;
   *staging.mutable_point() = command.point();
   staging.mutable_point()->set_replication_name(membership.name());
+  // The source's clock may be ahead. The point has been taken by now in any case.
+  if (const int64_t now = catalog_.get_pool_time().unix_milliseconds();
+      request.has_strict_rules() && is_in_future(command.point().unix_milliseconds(), now)) {
+    staging.mutable_point()->set_unix_milliseconds(now);
+  }
   *staging.mutable_membership() = std::move(membership);
   staging.set_base_point_id(command.base_point_id());
   const State::Point* base = find_point(state, command.base_point_id());
@@ -372,8 +387,15 @@ void ReplicationTable::publish_image(const State::Image& image, const Predecesso
                                      bool is_strict, OperationList& operations) {
   const proto::ReplicaStaging staging = catalog_.find_by_id(image.id())->protection().staging();
   const proto::ReplicatedVolume& source = image.volume();
-  if (catalog_.find_by_name(source.name()) == nullptr) add_replica_volume(source, predecessor);
+  const bool is_new = catalog_.find_by_name(source.name()) == nullptr;
+  if (is_new) add_replica_volume(source, predecessor);
   const Volume& volume = *catalog_.find_by_name(source.name());
+  // A replica from release 0.2.0 gets one only if no host can know it by its former identifiers.
+  if (is_strict && access_.get_target_identity(volume.id()).scsi_uuid().empty() &&
+      (is_new || (staging.point().generation() == 0 &&
+                  access_.describe_volume(volume.id()).mappings().empty()))) {
+    access_.set_scsi_uuid(volume.id(), derive_scsi_uuid(*catalog_.find_by_id(image.id())));
+  }
   if (is_strict && access_.get_claims().is_shared(volume.id()) != source.is_shared()) {
     access_.set_shared(volume.id(), source.is_shared());
   }

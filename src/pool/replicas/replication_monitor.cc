@@ -49,6 +49,8 @@ void ReplicationMonitor::record_command(const proto::ReplicationCommand& command
   if (const auto entry = reports_.find(name); entry != reports_.end() && command.has_demote()) {
     entry->second.clear_obstacle();  // It may be the request for this demotion.
   }
+  if (command.has_commit_update())
+    std::ignore = summarize_replication(name);  // Observes its point.
   if (command.has_dissolve()) logger_.log_info("replication {} was deleted", name);
   if (command.has_demote()) logger_.log_info("replication {} was demoted", name);
   if (!command.has_promote() && !command.has_become_replica()) return;
@@ -108,12 +110,14 @@ std::optional<proto::ReplicationState> ReplicationMonitor::summarize_replication
                         ? state->report().recovery_unix_milliseconds()
                         : get_newest_point(*state).previous_unix_milliseconds();
   }
-  if (is_replica || has_replica_all_volumes(*state)) {
+  const int64_t now = clock_.get_unix_time() / std::chrono::milliseconds(1);
+  // After a correction of a source's clock, the hosts' later writes precede such a time.
+  if (is_replica || (has_replica_all_volumes(*state) && !is_in_future(recovery_time, now))) {
     state->set_recovery_unix_milliseconds(recovery_time);
   }
-  const int64_t now = clock_.get_unix_time() / std::chrono::milliseconds(1);
+  if (recovery_time == 0) recovery_time = membership.start_unix_milliseconds();
   state->set_lag_milliseconds(std::max<int64_t>(
-      now - (recovery_time != 0 ? recovery_time : membership.start_unix_milliseconds()), 0));
+      now - recovery_time, observe_point(name, recovery_time) / std::chrono::milliseconds(1)));
   state->clear_points();
   state->clear_volume_uuids();
   if (state->has_report()) state->mutable_report()->clear_recovery_volume_uuids();
@@ -165,6 +169,19 @@ Result<proto::ReplicationQueryResult> ReplicationMonitor::describe_for_sender(
   return result;
 }
 
+Duration ReplicationMonitor::observe_point(const std::string& name, int64_t recovery_time) const {
+  const ProtectionIndex& index = state_.get_catalog().get_protection_index();
+  if (observations_.size() > index.get_replications().size() + index.get_updates().size()) {
+    std::erase_if(observations_, [&index](const auto& entry) {
+      return !index.get_replications().contains(entry.first) &&
+             !index.get_updates().contains(entry.first);
+    });
+  }
+  auto& [observed_time, start_time] = observations_[name];
+  if (std::exchange(observed_time, recovery_time) != recovery_time) start_time = clock_.get_time();
+  return clock_.get_time() - start_time;
+}
+
 void ReplicationMonitor::record_report(const proto::ReplicationReport& report) {
   const auto& replications = state_.get_catalog().get_protection_index().get_replications();
   if (reports_.size() > replications.size()) {  // Some have moved.
@@ -175,6 +192,9 @@ void ReplicationMonitor::record_report(const proto::ReplicationReport& report) {
       find_membership(state_.get_catalog().find_by_id(*members->second.begin()))->role() !=
           report.role()) {
     return;
+  }
+  if (report.recovery_unix_milliseconds() != 0) {
+    observe_point(report.name(), report.recovery_unix_milliseconds());
   }
   const proto::ReplicationReport previous = std::exchange(reports_[report.name()], report);
   if (!report.obstacle().empty() &&

@@ -26,11 +26,16 @@ class ReplicationMonitor {
   [[nodiscard]] Result<proto::ReplicationQueryResult> describe_for_sender(
       const proto::ReplicationQuery::Describe& query, CredentialId credential_id) const;
   void record_report(const proto::ReplicationReport& report);
+  // Returns the time since the first call with this recovery_time. Unlike the difference of wall
+  // clocks, that bounds the lag from below after a step of either.
+  Duration observe_point(const std::string& name, int64_t recovery_time) const;
 
   const Clock& clock_;
   const PoolState& state_;
   Logger logger_;
   std::map<std::string, proto::ReplicationReport> reports_;  // By name.
+  // By name: the time of the newest recovery point, and when this owner first saw it.
+  mutable std::map<std::string, std::pair<int64_t, TimePoint>> observations_;
 };
 
 }  // namespace pairstore

@@ -20,7 +20,7 @@ import subprocess
 import time
 
 from harness.backup import back_up_snapshot
-from harness.reproducer import IS_CONTROL, run_scenario
+from harness.reproducer import IS_CONTROL, SetupError, run_scenario
 from harness.script_sites import start_sites, write_volume
 from harness.sites import get_replication, parse_time
 from harness.tokens import create_operator
@@ -66,6 +66,8 @@ def run_case(stack, directory):
             copied_points.append(point)
         except subprocess.CalledProcessError as error:
             print(f"the backup of {point} failed: {error}")
+    if not copied_points:
+        raise SetupError("no backup has succeeded")
     is_updating = has_new_point(west, 10) and has_new_point(west, 10)
     remaining_points = sorted(set(copied_points) & set(list_snapshot_names(west)))
     for point in remaining_points[:1]:

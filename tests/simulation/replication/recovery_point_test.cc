@@ -179,6 +179,29 @@ TEST_F(RecoveryPointTest, AddedVolumeHasNoneUntilItsFirstCopyWhichStartsAtOnce) 
   EXPECT_THAT(west.summarize_replication().volume_names(), testing::ElementsAre("data", "index"));
 }
 
+TEST_F(RecoveryPointTest, ClockThatWasAheadHidesNoInterruption) {
+  const auto set_source_offset = [this](Duration offset) {
+    for (SimulatedController& controller : east.pairs[0].controllers) {
+      controller.get_process().set_wall_clock_offset(offset);
+    }
+  };
+  set_source_offset(1h);
+  start_replication();
+  world.run_for(10s);
+  EXPECT_LT(east.summarize_replication().lag_milliseconds(), 3000);
+  EXPECT_LT(get_newest_point(west.describe_points()).number(), 15);
+  cut_sites();
+  const int64_t cut_time = get_unix_milliseconds();
+  set_source_offset(0h);
+  world.run_for(20s);
+  for (SimulatedSite* site : {&east, &west}) {
+    EXPECT_GE(site->summarize_replication().lag_milliseconds(), 20'000);
+    EXPECT_LE(site->summarize_replication().recovery_unix_milliseconds(), cut_time);
+  }
+  set_sites_cut(false);
+  expect_equal_replica(west);
+}
+
 TEST_F(RecoveryPointTest, StalledCopyIsNoContact) {
   write_randomly(east, 300);
   ASSERT_TRUE(create_replication(/*interval_seconds=*/1, /*max_bytes_per_second=*/64 * kKiB));

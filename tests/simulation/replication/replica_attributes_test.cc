@@ -164,6 +164,31 @@ TEST_F(MovedReplicationTest, MovingSourceReleasesItsPoints) {
   expect_equal_replica(west);
 }
 
+TEST_F(MovedReplicationTest, ReplicaKeepsScsiIdentifiersOfItsOwn) {
+  start_replication();
+  const auto get_uuid = [this](SimulatedSite& site) {
+    const proto::VolumeInfo volume = query_volume(site, "data");
+    return get_scsi_uuid(volume.identity().uuid(), volume.target_identity());
+  };
+  const Uuid source_uuid = get_uuid(east);
+  const Uuid replica_uuid = get_uuid(west);
+  EXPECT_NE(replica_uuid, source_uuid);
+  map_volume(west, "data", "standby");
+  proto::Command command;
+  command.mutable_access()->set_volume_name("data");
+  command.mutable_access()->set_unmap_host_name("standby");
+  ASSERT_TRUE(west.execute_command(command));
+  ASSERT_NO_FATAL_FAILURE(complete_move(begin_move_in(west, {"data", "log"}).value()));
+  ASSERT_TRUE(east.demote_volumes());
+  ASSERT_TRUE(wait_for_role(east, proto::ReplicationMembership::REPLICA));
+  ASSERT_TRUE(west.promote_replica());
+  expect_equal_replica(east);
+  world.run_for(10s);  // Until a checkpoint has it.
+  west.roll_back_pool();
+  EXPECT_EQ(get_uuid(west), replica_uuid);
+  EXPECT_EQ(get_uuid(east), source_uuid);
+}
+
 TEST_F(MovedReplicationTest, OnlyTheMoverReadsAMovingReplica) {
   east.add_remote(west, west.export_remote("east"), /*pair_count=*/1);
   start_replication();
