@@ -32,3 +32,18 @@ def test_commands_name_the_missing_pair(cluster):
         assert is_refused(view, "key rotate")
         assert is_refused(view, "rolling-restart --all")
     assert "pair1-a-pool0 needs only" in cluster.run("key", "rotate").stderr
+
+
+def test_listings_of_a_manager_name_the_missing_pair(cluster):
+    old_text = cluster.config_path.read_text()
+    cluster.run_dev("add-pair")
+    new_text = cluster.config_path.read_text()
+    path = cluster.config_path.with_suffix(".new")
+    path.write_text(old_text)
+    path.replace(cluster.config_path)
+    try:
+        wait_until(lambda: cluster.run("volume", "list", expected_status=None).returncode == 1)
+        for kind in ("volume", "snapshot", "group", "schedule", "move", "replication"):
+            assert "pair1 is missing" in cluster.run(kind, "list", expected_status=1).stderr
+    finally:
+        cluster.config_path.write_text(new_text)

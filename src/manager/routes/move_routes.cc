@@ -300,6 +300,9 @@ Result<ApiResponse> list_moves(Manager& manager, const ApiRequest& request) {
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const auto listings = manager.pools.query_moves(pools, make_list_moves_query(), request.timeout);
   Json response{{"moves", Json::array()}, {"errors", Json::array()}};
+  if (const Status status = membership->check_pairs_are_configured(); !status) {
+    response["errors"].push_back(status.error().message);
+  }
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!listings[index]) {
       response["errors"].push_back(listings[index].error().message);

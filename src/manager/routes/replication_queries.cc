@@ -43,6 +43,9 @@ Result<ReplicationListing> select_replications(Manager& manager, const std::stri
   query.mutable_replication()->set_list_replications(name);
   auto results = manager.pools.query_moves(pools, query, timeout);
   ReplicationListing listing;
+  if (const Status status = membership->check_pairs_are_configured(); !status) {
+    listing.errors.push_back(status.error());
+  }
   for (size_t index = 0; index < pools.size(); ++index) {
     if (results[index]) {
       for (auto& state : *results[index]->mutable_replication()->mutable_replications()) {
