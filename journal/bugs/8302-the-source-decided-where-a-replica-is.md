@@ -8,4 +8,4 @@
 
 **Cost.** With a credential for some pairs, a replica that was deleted on purpose is sent again only after an export for all pairs, or `replication delete` and `create`.
 
-**Tests.** `ReplicaPlacementTest`, `test_pair_with_a_first_copy_is_removed_only_after_the_copy_has_left`. The refusal of two replicas has no test.
+**Tests.** `ReplicaPlacementTest`, `test_pair_with_a_first_copy_is_removed_only_after_the_copy_has_left`, `test_second_replica_from_the_release_is_not_promoted_by_chance`.

@@ -13,6 +13,7 @@ from harness.redundancy import wait_for_redundancy
 from harness.releases import LATEST_RELEASE, build_release, make_release_view
 from harness.reproducer import PAUSE_LIMIT_SECONDS
 from harness.sites import connect_sites, wait_for_update
+from harness.waiting import wait_until
 
 SETTINGS = {**STALL_TOLERANT_SETTINGS, "journal.sync": True, "tls.mode": "always"}
 
@@ -62,3 +63,31 @@ def test_sites_upgrade_in_turn_and_fail_over(unstarted_cluster, second_cluster, 
         wait_for_update(destination, name)
         destination.run("replication", "promote", name)
         assert has_contents(destination, name, bytes(writer.expected_contents))
+
+
+def test_second_replica_from_the_release_is_not_promoted_by_chance(unstarted_cluster,
+                                                                   second_cluster):
+    east = start_site(unstarted_cluster)
+    west = second_cluster.start("--pairs", 2, settings=SETTINGS)
+    path = east.directory / "west.json"
+    west.run("remote", "export", "east", "--output", path, "--pair", "pair0")
+    east.run("remote", "add", "west", "--file", path)
+    east.run("replication", "create", "records", "--volume", east.create_volume("data"),
+             "--to", "west", "--every=1s")
+    wait_for_update(west, "records")
+    west.run("volume", "move", "data", "--to", "pair1")
+
+    def list_complete_replicas():
+        return [entry for entry in west.run_json("replication", "list")["replications"]
+                if entry["recovery_point"] is not None]
+
+    wait_until(lambda: len(list_complete_replicas()) == 2, "the source has created a second one")
+    east.stop()
+    assert "has two replicas" in west.run("replication", "promote", "records",
+                                          expected_status=1).stderr
+    west.run("replication", "delete", "records")
+    west.run("volume", "delete", "data", "--purge")
+    [replica] = list_complete_replicas()
+    assert replica["pool"].startswith("pair0")
+    promotion = west.run_json("replication", "promote", "records")
+    assert (promotion["pool"], promotion["role"]) == (replica["pool"], "source")
