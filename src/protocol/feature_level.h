@@ -77,6 +77,8 @@ enum class Feature : uint8_t {
   kPagedAccess = 4,
   kManualGiveback = 4,
   kStandbyMappings = 5,  // Moves under NVMe and iSCSI hosts.
+  kStandbyUpdates = 6,
+  kComparisonHolds = 6,
 };
 
 constexpr FeatureLevel get_required_level(Feature feature) { return std::to_underlying(feature); }
