@@ -88,6 +88,8 @@ def test_pool_leaves_a_lossy_owner_under_heavy_load(
     verify_return(pair, load)
 
 
+# A thread that the test machine stalls would move the pool too. The peer timeout stays adaptive.
+@pytest.mark.settings('giveback.stable_period = "1s"', 'watchdog.hang_timeout = "5s"')
 @pytest.mark.without_speed_comparison
 def test_policer_under_heavy_load_moves_no_pool(pair: IsolatedPair, load: RecordedLoad) -> None:
     """It drops a tenth of the bulk transfers' segments without any queue, but passes small ones."""
