@@ -8,4 +8,10 @@ The automatic giveback came when the [probe](../1053-probes-of-slow-hosts.md) ti
 **Fix.** For a host that checks its other path, the timeout is 5 minutes. udev allows one event 180 s, and the rest is for the scan and the two checks.
 A host that has checked its path to the owner and never checks the other now delays a planned handover for 5 minutes instead of one. No timeout was rejected, because such a host would then prevent every giveback.
 
-**Test.** `AHandoverWaitsAsLongAsUdevMayDelayTheScannedPath`. The guest's test now also waits for the guest's second path before it waits for the giveback.
+**A second cause** showed in one of two runs of that slow guest with the first fix. The giveback came 7 s after the login, before the scan's READ CAPACITY, and writes paused for 103 s.
+Linux repeats TEST UNIT READY on a standby while it scans. On the slow guest those commands were evidently over 500 ms apart, so they counted as two checks, and READ CAPACITY came after the 500 ms in which it would have revoked them.
+If a session's first command to a LUN is INQUIRY, the probe now ends 5 s after the second check. That delays a handover after a new login by 4.5 s.
+
+**Open.** The probe of a move's destination keeps the 500 ms. No test has shown a failure there.
+
+**Tests.** `AHandoverWaitsAsLongAsUdevMayDelayTheScannedPath` and `TheRetriesOfASlowScanAreNoChecks`. The guest's test now also waits for the guest's second path before it waits for the giveback.

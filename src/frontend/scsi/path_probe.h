@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "protocol/host_paths.h"
 #include "runtime/clock.h"
@@ -18,13 +19,19 @@ class PathProbe {
   static constexpr Duration kMaxCheckInterval = std::chrono::seconds(10);
   // Commands within this time belong to one check, as do its retries after unit attentions.
   static constexpr Duration kCheckDuration = std::chrono::milliseconds(500);
+  // The longest time between the TEST UNIT READY commands of a slow scan and its READ CAPACITY.
+  static constexpr Duration kScanStepTimeout = std::chrono::seconds(5);
 
   // The host has logged in, or is about to fail this path because its port is in standby.
   // A move waits for the checks without a timeout, because a host without them cannot follow it.
   void start(TimePoint now, bool is_for_move = false) {
     deadline_ = is_for_move ? TimePoint::max() : now + kMaxProbeDuration;
+    end_delay_ = kCheckDuration;
     discard_checks();
   }
+  // The host has no device for this path yet. Its scan repeats TEST UNIT READY on a standby, and on
+  // a busy host those commands are as far apart as checks.
+  void expect_scan() { end_delay_ = kScanStepTimeout; }
   // For a command that the standby has refused, after which the host fails the path again.
   void discard_checks() {
     end_time_ = deadline_;
@@ -38,7 +45,7 @@ class PathProbe {
     if (!first_check_time_) first_check_time_ = now;
     // The delay lets a scan that has sent both checks show itself.
     if (now - *first_check_time_ >= kCheckDuration) {
-      end_time_ = std::min(end_time_, now + kCheckDuration);
+      end_time_ = std::min(end_time_, now + end_delay_);
       is_checked_ |= now - *first_check_time_ <= kMaxCheckInterval;
       // The first may have been that of a scan, long before the regular checks began.
       first_check_time_ = now;
@@ -53,6 +60,7 @@ class PathProbe {
   TimePoint deadline_ = TimePoint::min();
   TimePoint end_time_ = TimePoint::min();
   std::optional<TimePoint> first_check_time_;
+  Duration end_delay_ = kCheckDuration;
   bool is_checked_ = false;
 };
 

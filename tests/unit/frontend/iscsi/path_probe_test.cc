@@ -43,6 +43,22 @@ TEST_F(IscsiPathProbeTest, AHandoverWaitsForTwoChecksAfterTheScan) {
   EXPECT_TRUE(world_.run_task(cluster_.hand_over(0)));
 }
 
+TEST_F(IscsiPathProbeTest, TheRetriesOfASlowScanAreNoChecks) {
+  const Path partner = connect(1);
+  ASSERT_EQ(partner->log_in(make_options()), LoginStatus::kSuccess);
+  execute(partner, {.cdb = "120000002400", .read_size = 36});  // INQUIRY
+  for (int retry = 0; retry < 3; ++retry) {
+    check_path(partner);
+    EXPECT_THAT(get_veto(), names_probing_host());
+  }
+  execute(partner, {.cdb = kReadCapacity, .read_size = 8});
+  world_.run_for(scsi::PathProbe::kScanStepTimeout);
+  for (int count = 0; count < 2; ++count) check_path(partner);
+  EXPECT_THAT(get_veto(), names_probing_host());
+  world_.run_for(scsi::PathProbe::kScanStepTimeout);
+  EXPECT_EQ(get_veto(), "");
+}
+
 TEST_F(IscsiPathProbeTest, EveryLogicalUnitNeedsItsChecks) {
   create_volume("second");
   map_volume("second", host_);
