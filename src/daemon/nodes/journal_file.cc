@@ -6,6 +6,7 @@
 
 #include "base/directory_sync.h"
 #include "base/logger.h"
+#include "config/topology.h"
 #include "config/units.h"
 #include "journal/journal_region.h"
 #include "journal/local_log.h"
