@@ -20,6 +20,20 @@ BOOT_ID_OFFSET = 32  # In the header of a journal region.
 CutPower = Callable[[Sequence[str]], None]
 
 
+def allow_handovers_without_checkpoints(test: Callable[..., None]) -> Callable[..., None]:
+    """Mark a test that requests a handover while throttled shelves complete no checkpoint.
+
+    The handover is refused once the journal is an eighth full, and a mirror that a stall or a speed
+    comparison has made stale cannot return.
+    """
+    timeouts = [f'{key} = "{value}"' for key, value in STALL_TOLERANT_SETTINGS.items()]
+    for mark in (pytest.mark.journal_size("256M"), pytest.mark.load(block_size=512, size="32K"),
+                 pytest.mark.settings("giveback.automatic = false", *timeouts),
+                 pytest.mark.without_speed_comparison):
+        test = mark(test)
+    return test
+
+
 @pytest.fixture(params=["unsynced", "empty"])
 def cut_power(request: pytest.FixtureRequest, pair: IsolatedPair) -> CutPower:
     """A function that stops machines. Their journals lose every write since the test's start."""
@@ -83,13 +97,7 @@ def test_stale_mirror_needs_no_command(
     load.verify()
 
 
-# Without a checkpoint, a handover is refused once the journal is an eighth full, and a mirror that
-# a stall or a speed comparison has made stale cannot return.
-@pytest.mark.journal_size("256M")
-@pytest.mark.load(block_size=512, size="32K")
-@pytest.mark.settings("giveback.automatic = false",
-                      *(f'{key} = "{value}"' for key, value in STALL_TOLERANT_SETTINGS.items()))
-@pytest.mark.without_speed_comparison
+@allow_handovers_without_checkpoints
 @EITHER_LOG
 def test_handovers_without_a_checkpoint_keep_the_log(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
@@ -133,6 +141,7 @@ def get_log_disk_path(pair: IsolatedPair, shelf: str) -> Path:
 
 @pytest.mark.parametrize("shelf", SHELVES)
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "earlier-epoch"])
+@allow_handovers_without_checkpoints
 @SHELF_LOG
 def test_one_log_disk_is_lost_with_the_power(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, shelf: str,
@@ -187,6 +196,7 @@ def restart_without_sync(pair: IsolatedPair, controller: str) -> None:
     pair.cluster.config_path.write_text(text)
 
 
+@allow_handovers_without_checkpoints
 @EITHER_LOG
 def test_owner_with_sync_protects_writes_of_a_former_owner_without_it(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
