@@ -48,6 +48,10 @@ struct MappedVolume {
   Uuid scsi_uuid;
 
   [[nodiscard]] bool is_standby() const { return standby_phase.has_value(); }
+  // The move's destination may have changed its size since.
+  [[nodiscard]] bool has_left_pool() const {
+    return is_standby() && standby_phase != proto::StandbyMapping::INCOMING;
+  }
   bool operator==(const MappedVolume&) const = default;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "protocol/host.pb.h"
 #include "protocol/host_protocol.h"
 #include "protocol/persistent_reservation_rules.h"
+#include "protocol/writer_identity.h"
 
 namespace pairstore {
 
@@ -52,6 +54,12 @@ struct StockPath {
   bool operator==(const StockPath&) const = default;
 };
 
+// The machine at the other end of a stock host's paths to this controller.
+struct StockMachine {
+  WriterIdentity identity;
+  std::string peer_address;  // Empty if the host may use multiple addresses.
+};
+
 // One protocol's server for one pool. To add a protocol, implement this class on top of PoolPort,
 // and add it to the RequestRouter in controller/pool_node.cc.
 class FrontEnd {
@@ -80,10 +88,11 @@ class FrontEnd {
   virtual bool try_clear_task_sets(const TaskSetRequest& /*request*/, Callback<> /*on_complete*/) {
     return false;
   }
-  // True if the host would switch to this controller for each of these standby mappings.
-  [[nodiscard]] virtual bool has_standby_paths(CredentialId /*credential_id*/,
-                                               const std::set<VolumeId>& /*volume_ids*/) const {
-    return false;
+  // Returns the host's machine if it would switch to this controller for each of these standby
+  // mappings.
+  [[nodiscard]] virtual std::optional<StockMachine> find_standby_machine(
+      CredentialId /*credential_id*/, const std::set<VolumeId>& /*volume_ids*/) const {
+    return std::nullopt;
   }
   // True if a session of this front end holds a RESERVE(6) of the volume.
   [[nodiscard]] virtual bool is_unit_reserved(VolumeId /*volume_id*/) const { return false; }

@@ -133,6 +133,12 @@ class PoolPort {
   [[nodiscard]] virtual bool is_clone_of_writer(CredentialId credential_id,
                                                 const WriterIdentity& identity,
                                                 std::string_view peer_address) const = 0;
+  // True if machine is certainly not its host's writer of the volumes that are moving to this pool.
+  [[nodiscard]] virtual bool is_clone_of_incoming_writer(const StockMachine& machine) const = 0;
+  // For two machines of one host. True if newcomer writes a volume that is moving to this pool, and
+  // holder writes neither such a volume nor one of this pool.
+  [[nodiscard]] virtual bool must_yield_to_writer(const StockMachine& holder,
+                                                  const StockMachine& newcomer) const = 0;
   // Only for a protocol with a ProtocolTraits::instance_name, and not while the pool sends a reply.
   virtual void report_login(const FrontEnd& front_end, CredentialId credential_id) = 0;
   // The host has closed path on purpose, and will not try to restore it.

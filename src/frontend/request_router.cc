@@ -1,5 +1,6 @@
 #include "frontend/request_router.h"
 
+#include "frontend/incoming_writers.h"
 #include "frontend/refusal_audit.h"
 #include "protocol/frame.h"
 
@@ -272,13 +273,18 @@ void RequestRouter::add_move_paths(uint64_t move_id, proto::MovePaths& paths) co
     paths.set_has_standby_mappings(true);
     const CredentialId credential_id = access.get_hosts().find_by_name(host_name)->credential_id();
     for (const FrontEnd* front_end : front_ends_) {
-      if (!front_end->has_standby_paths(credential_id, volume_ids)) continue;
+      const auto machine = front_end->find_standby_machine(credential_id, volume_ids);
+      if (!machine) continue;
+      const IncomingWriterMatch match = match_incoming_writers(*state_, *machine);
+      if (match == IncomingWriterMatch::kOtherMachine) continue;
       const ProtocolTraits traits = front_end->get_traits();
       proto::MovePaths::Host& host = *paths.add_hosts();
       host.set_name(host_name);
       host.set_instance_name(std::string(traits.instance_name));
-      host.set_is_redundant(callbacks_.find_partner_status() == nullptr ||
-                            paths_.has_usable_partner_path(traits.name, credential_id));
+      // The mover's wait for a second path gives the writer time to displace a clone.
+      host.set_is_redundant(match != IncomingWriterMatch::kUncertain &&
+                            (callbacks_.find_partner_status() == nullptr ||
+                             paths_.has_usable_partner_path(traits.name, credential_id)));
     }
   }
 }
@@ -354,6 +360,16 @@ bool RequestRouter::is_clone_of_writer(CredentialId credential_id, const WriterI
     }
   }
   return false;
+}
+
+bool RequestRouter::is_clone_of_incoming_writer(const StockMachine& machine) const {
+  return state_ != nullptr &&
+         match_incoming_writers(*state_, machine) == IncomingWriterMatch::kOtherMachine;
+}
+
+bool RequestRouter::must_yield_to_writer(const StockMachine& holder,
+                                         const StockMachine& newcomer) const {
+  return state_ != nullptr && is_displaced_by_incoming_writer(*state_, holder, newcomer);
 }
 
 bool RequestRouter::is_unit_reserved(VolumeId volume_id) const {

@@ -94,6 +94,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   }
   [[nodiscard]] bool is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
                                         std::string_view peer_address) const override;
+  [[nodiscard]] bool is_clone_of_incoming_writer(const StockMachine& machine) const override;
+  [[nodiscard]] bool must_yield_to_writer(const StockMachine& holder,
+                                          const StockMachine& newcomer) const override;
   void report_login(const FrontEnd& front_end, CredentialId credential_id) override;
   void report_disconnect(const FrontEnd& front_end, const HostPath& path) override {
     paths_.record_disconnect(front_end.get_traits(), path);

@@ -63,6 +63,8 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
       {host_command.request_digest() != 0, Feature::kRequestDigests, "request digests"},
       {needs_safe_reverts(host_command.move()), Feature::kSafeReverts, "moves of version 4"},
       {needs_standby_mappings(host_command.move()), Feature::kStandbyMappings, "standby mappings"},
+      {host_command.move().has_update_standby_mappings(), Feature::kStandbyUpdates,
+       "updates of standby mappings"},
       {command.has_applied_comparison(), Feature::kRetryRecords, "applied comparisons"},
       {command.has_delivered_replies(), Feature::kRetryRecords, "delivered replies"},
       {access.confirm_partner_path().boot_id() != 0, Feature::kStrictFences,

@@ -45,6 +45,13 @@ inline bool needs_standby_mappings(const proto::MoveCommand& command) {
          command.has_release_paths();
 }
 
+// Whether a stock host sees the standby mapping for mapping, which is in access, as
+// write-protected.
+inline bool is_standby_read_only(const proto::VolumeAccess& access,
+                                 const proto::VolumeAccess::Mapping& mapping) {
+  return mapping.is_read_only() || (access.is_shared() && !mapping.allows_duplicate_writes());
+}
+
 // For a MoveCommand, a MoveExport or an Import.
 template <typename Message>
 bool has_safe_revert(const Message& message) {

@@ -96,15 +96,16 @@ std::vector<HostPath> Target::list_paths() const {
   return paths;
 }
 
-bool Target::has_standby_paths(CredentialId credential_id,
-                               const std::set<VolumeId>& volume_ids) const {
+std::optional<StockMachine> Target::find_standby_machine(
+    CredentialId credential_id, const std::set<VolumeId>& volume_ids) const {
   const auto host = hosts_.find(credential_id);
-  if (host == hosts_.end() || !host->second.can_submit()) return false;
+  if (host == hosts_.end() || !host->second.can_submit()) return std::nullopt;
   scsi::VolumeIds unusable_ids = volume_ids;
   for (const Session* session : host->second.sessions) {
     if (session->is_host_active()) session->get_nexus().remove_usable_volumes(unusable_ids);
   }
-  return unusable_ids.empty();
+  if (!unusable_ids.empty()) return std::nullopt;
+  return StockMachine{host->second.identity, host->second.peer_address};
 }
 
 void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement*/) {
@@ -207,7 +208,7 @@ LoginStatus Target::admit_session(uint64_t peer_id, const SessionIdentity& ident
     return LoginStatus::kServiceUnavailable;
   }
   if (const auto entry = hosts_.find(record.credential_id());
-      entry != hosts_.end() && !replace_sessions(entry->second, identity, address)) {
+      entry != hosts_.end() && !replace_sessions(entry->second, identity, {writer, address})) {
     return LoginStatus::kServiceUnavailable;
   }
   destroy_closed_peers();  // So that no request of a replaced session starts after one of this.
@@ -233,8 +234,10 @@ LoginStatus Target::admit_session(uint64_t peer_id, const SessionIdentity& ident
 }
 
 bool Target::replace_sessions(Host& host, const SessionIdentity& identity,
-                              const std::string& address) {
-  if (address != host.peer_address && is_host_active(host)) {
+                              const StockMachine& machine) {
+  const std::string& address = machine.peer_address;
+  if (address != host.peer_address && is_host_active(host) &&
+      !portal_.port.must_yield_to_writer({host.identity, host.peer_address}, machine)) {
     const TimePoint now = portal_.runtime.get_time();
     std::erase_if(refusal_event_times_,
                   [now](const auto& entry) { return now - entry.second > kRefusalEventInterval; });

@@ -27,8 +27,8 @@ class Target final : public FrontEnd {
     port_.handle_persistent_reservation_event(event);
   }
   bool try_clear_task_sets(const TaskSetRequest& request, Callback<> on_complete) override;
-  [[nodiscard]] bool has_standby_paths(CredentialId credential_id,
-                                       const std::set<VolumeId>& volume_ids) const override;
+  [[nodiscard]] std::optional<StockMachine> find_standby_machine(
+      CredentialId credential_id, const std::set<VolumeId>& volume_ids) const override;
   [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const override {
     return port_.has_effective_holder(volume_id);
   }
@@ -46,7 +46,7 @@ class Target final : public FrontEnd {
 
   LoginStatus admit_session(uint64_t peer_id, const SessionIdentity& identity);
   // Closes the sessions that the new one replaces. Returns false if it is of a second machine.
-  bool replace_sessions(Host& host, const SessionIdentity& identity, const std::string& address);
+  bool replace_sessions(Host& host, const SessionIdentity& identity, const StockMachine& machine);
   void open_pool_session(Host& host);
   void handle_logout(const Host& host);
 

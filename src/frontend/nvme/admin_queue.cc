@@ -105,7 +105,14 @@ void AdminQueue::release_unconfirmed_pages(bool is_confirmed) {
 
 void AdminQueue::report_unidentified_namespaces() {
   if (unidentified_ids_.empty() || !subsystem_.port.is_view_current()) return;
-  report_changed_namespaces(std::exchange(unidentified_ids_, {}));
+  std::set<uint32_t> changed_ids;
+  std::erase_if(unidentified_ids_, [&](uint32_t namespace_id) {
+    const auto entry = namespaces_.find(namespace_id);
+    if (entry != namespaces_.end() && entry->second.has_left_pool()) return false;
+    changed_ids.insert(namespace_id);
+    return true;
+  });
+  report_changed_namespaces(std::move(changed_ids));
 }
 
 NamespaceMap AdminQueue::select_namespaces(const MappedVolumes& volumes) const {
@@ -334,7 +341,7 @@ Response AdminQueue::get_identify_page(const Command& command) {
         return {.status = StatusCode::kInvalidNamespace};
       }
       // Linux applies the size that any path reports, so an old one would shrink the device.
-      if (volume != nullptr && !subsystem_.port.is_view_current()) {
+      if (volume != nullptr && (volume->has_left_pool() || !subsystem_.port.is_view_current())) {
         unidentified_ids_.insert(namespace_id);
         return {.status = StatusCode::kInternalPathError};
       }

@@ -133,7 +133,7 @@ class Association {
   [[nodiscard]] std::string get_subsystem_nqn() const {
     return format_subsystem_nqn(get_subsystem_name());
   }
-  // See FrontEnd::has_standby_paths().
+  // See FrontEnd::find_standby_machine().
   void remove_usable_volumes(std::set<VolumeId>& volume_ids) const;
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
 

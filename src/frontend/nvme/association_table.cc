@@ -21,6 +21,23 @@ bool is_replaced_by(const Association& earlier, const Association& newest) {
           earlier.get_source_address() == newest.get_source_address());
 }
 
+// Requires the initiator of a registered host.
+StockMachine describe_machine(const Initiator& initiator) {
+  return {initiator.identity.value_or(WriterIdentity()), initiator.peer_address};
+}
+
+// True if the host has volumes in the subsystem `name`, and this pool serves none of them.
+bool has_only_standby_volumes(const HostView& host, const SubsystemName& name,
+                              const SubsystemName& own_name) {
+  bool has_volumes = false;
+  for (const auto& [volume_id, volume] : *host.volumes) {
+    if ((volume.subsystem ? *volume.subsystem : own_name) != name) continue;
+    if (!volume.is_standby()) return false;
+    has_volumes = true;
+  }
+  return has_volumes;
+}
+
 }  // namespace
 
 Association* AssociationTable::create_association(const HostView* host, const SubsystemName& name,
@@ -35,6 +52,10 @@ Association* AssociationTable::create_association(const HostView* host, const Su
       return nullptr;
     if (subsystem_.port.is_clone_of_writer(host->record.credential_id(), *initiator.identity,
                                            initiator.peer_address)) {
+      return nullptr;
+    }
+    if (has_only_standby_volumes(*host, name, subsystem_.get_name()) &&
+        subsystem_.port.is_clone_of_incoming_writer(describe_machine(initiator))) {
       return nullptr;
     }
   }
@@ -86,12 +107,13 @@ bool AssociationTable::lacks_subsystem(const HostIdentity& host) const {
   });
 }
 
-bool AssociationTable::has_standby_paths(CredentialId credential_id,
-                                         std::set<VolumeId> volume_ids) const {
+std::optional<StockMachine> AssociationTable::find_standby_machine(
+    CredentialId credential_id, std::set<VolumeId> volume_ids) const {
   for (const Association* association : list_associations(credential_id)) {
     association->remove_usable_volumes(volume_ids);
+    if (volume_ids.empty()) return describe_machine(association->get_initiator());
   }
-  return volume_ids.empty();
+  return std::nullopt;
 }
 
 // Linux refuses a new path whose ID another of its paths to the subsystem has. The two nodes of a
@@ -118,8 +140,9 @@ std::optional<uint16_t> AssociationTable::allocate_controller_id(const Subsystem
 bool AssociationTable::refuse_second_machine(const HostIdentity& host, const Initiator& initiator,
                                              const std::string& source_address) {
   const std::vector<const Association*> associations = list_associations(host.credential_id);
-  const auto holder = std::ranges::find_if(associations, [&initiator](const Association* other) {
-    return other->get_initiator() != initiator && other->is_host_reachable(kIdleTimeout);
+  const auto holder = std::ranges::find_if(associations, [&](const Association* other) {
+    return other->get_initiator() != initiator && other->is_host_reachable(kIdleTimeout) &&
+           !must_yield_to_writer(*other, initiator);
   });
   if (holder == associations.end()) return false;
   if (refusal_event_ages_.try_emplace(host.credential_id).second) {
@@ -132,12 +155,24 @@ bool AssociationTable::refuse_second_machine(const HostIdentity& host, const Ini
   return true;
 }
 
+bool AssociationTable::must_yield_to_writer(const Association& holder,
+                                            const Initiator& initiator) const {
+  return holder.get_initiator() != initiator &&
+         subsystem_.port.must_yield_to_writer(describe_machine(holder.get_initiator()),
+                                              describe_machine(initiator));
+}
+
 void AssociationTable::handle_enable(Association& newest) {
   if (!newest.get_host()) return;
   if (refuse_second_machine(*newest.get_host(), newest.get_initiator(),
                             newest.get_source_address())) {
     newest.close("another machine is connected with its NQN");
     return;
+  }
+  for (const Association* other : list_associations(newest.get_host()->credential_id)) {
+    if (other->is_closed() || !must_yield_to_writer(*other, newest.get_initiator())) continue;
+    find_association(other->get_subsystem_nqn(), other->get_controller_id())
+        ->close("another machine with its NQN writes a volume that is moving here");
   }
   HostAssociations& associations =
       associations_by_host_[{newest.get_host()->credential_id, newest.get_subsystem_nqn()}];

@@ -26,8 +26,8 @@ class AssociationTable {
   // True if the host has a volume in a subsystem to which it has no live path.
   [[nodiscard]] bool lacks_subsystem(const HostIdentity& host) const;
   // See FrontEnd.
-  [[nodiscard]] bool has_standby_paths(CredentialId credential_id,
-                                       std::set<VolumeId> volume_ids) const;
+  [[nodiscard]] std::optional<StockMachine> find_standby_machine(
+      CredentialId credential_id, std::set<VolumeId> volume_ids) const;
   Associations& get_associations() { return associations_; }
   [[nodiscard]] const Associations& get_associations() const { return associations_; }
 
@@ -48,6 +48,8 @@ class AssociationTable {
   // True if another machine with the host's NQN is connected and reachable. Records an event then.
   bool refuse_second_machine(const HostIdentity& host, const Initiator& initiator,
                              const std::string& source_address);
+  [[nodiscard]] bool must_yield_to_writer(const Association& holder,
+                                          const Initiator& initiator) const;
 
   Subsystem& subsystem_;
   size_t controller_index_;

@@ -25,9 +25,9 @@ class Target final : public FrontEnd {
   void handle_host_arrival(CredentialId credential_id) override;
   void handle_host_departure(CredentialId credential_id) override;
   void handle_persistent_reservation_event(const PersistentReservationEvent& event) override;
-  [[nodiscard]] bool has_standby_paths(CredentialId credential_id,
-                                       const std::set<VolumeId>& volume_ids) const override {
-    return associations_.has_standby_paths(credential_id, volume_ids);
+  [[nodiscard]] std::optional<StockMachine> find_standby_machine(
+      CredentialId credential_id, const std::set<VolumeId>& volume_ids) const override {
+    return associations_.find_standby_machine(credential_id, volume_ids);
   }
   void apply_revocations() override { apply_view(); }
 

@@ -390,7 +390,8 @@ std::optional<Response> Nexus::check_access_state(const LogicalUnit& unit) const
 }
 
 std::optional<Response> Nexus::check_capacity(LogicalUnit& unit) {
-  unit.has_withheld_capacity = !port_.get_options().pool.is_view_current();
+  unit.has_withheld_capacity =
+      unit.volume.has_left_pool() || !port_.get_options().pool.is_view_current();
   return unit.has_withheld_capacity ? check_access_state(unit) : std::nullopt;
 }
 

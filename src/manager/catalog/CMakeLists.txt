@@ -1,1 +1,2 @@
-pairstore_add_library(manager_catalog pairstore_manager_admin pairstore_protocol_api pairstore_host_client pairstore_runtime_linux)
+pairstore_add_library(manager_catalog pairstore_manager_admin pairstore_manager_moves pairstore_protocol_api
+                      pairstore_host_client pairstore_runtime_linux)

@@ -8,6 +8,7 @@
 #include "manager/catalog/retry_delay.h"
 #include "manager/catalog/wall_clock.h"
 #include "manager/host_cache.h"
+#include "manager/moves/standby_update.h"
 #include "protocol/api/json.h"
 #include "protocol/manager_record_rules.h"
 #include "protocol/replication_rules.h"
@@ -24,6 +25,8 @@ constexpr std::time_t kRequestIdLifetimeSeconds = 24 * 3600;
 constexpr Duration kIntentTimeout = std::chrono::seconds(1);
 constexpr Duration kIntentPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kReplicaQueryTimeout = std::chrono::seconds(1);
+// For each request. The mover updates a destination that does not answer.
+constexpr Duration kStandbyUpdateTimeout = std::chrono::seconds(2);
 constexpr size_t kMinAttemptCount = 4;
 
 struct Intent {
@@ -58,6 +61,37 @@ Status remove_fifth_level_options(const PoolLocator& pool, proto::Command& comma
   return make_error(ErrorCode::kFailedPrecondition,
                     "pool {} has no locks, groups or schedules yet; upgrade both controllers of {}",
                     pool.get_pool().name, pool.get_pair().name);
+}
+
+// Call after pool has applied command, a change of the volume or snapshot `name`.
+void update_move_destinations(PoolGateway& pools, const Membership& membership,
+                              const PoolLocator& pool, const std::string& name,
+                              const proto::Command& command) {
+  if (!command.has_resize_volume() && !command.has_restore_snapshot() &&
+      !command.access().has_map_volume() && !command.access().has_is_shared()) {
+    return;
+  }
+  const auto& restored_names = command.restore_snapshot().volume_names();
+  std::set<std::string> names(restored_names.begin(), restored_names.end());
+  names.insert(split_snapshot_name(name).first);
+  proto::MoveQuery query;
+  query.mutable_list_moves();
+  const auto listing = pools.query_moves({pool}, query, kStandbyUpdateTimeout).front();
+  if (!listing) return;
+  for (const proto::MoveExport& move : listing->exports()) {
+    if (move.state() != proto::MoveExport::COPYING ||
+        std::ranges::none_of(move.volume_names(),
+                             [&names](const auto& other) { return names.contains(other); })) {
+      continue;
+    }
+    for (const PoolLocator& destination : membership.list_member_pools()) {
+      if (destination.get_pool().name != move.destination().pool_name()) continue;
+      std::ignore = pools.run_task<bool>([&](Runtime& runtime) {
+        return update_standby_attributes(runtime, pool, destination, move.move_id(),
+                                         kStandbyUpdateTimeout);
+      });
+    }
+  }
 }
 
 }  // namespace
@@ -312,7 +346,13 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
   }
   if (!is_committed || !*is_committed) return is_committed;
   Result<bool> was_applied = find_lost_request(state, needs_every_name, timeout);
-  if (was_applied && !*was_applied) return send_command(target.pool, command, intent, timeout);
+  if (was_applied && !*was_applied) {
+    Result<bool> is_applied = send_command(target.pool, command, intent, timeout);
+    if (is_applied.value_or(false)) {
+      update_move_destinations(pools_, state.membership, target.pool, change.name, command);
+    }
+    return is_applied;
+  }
   // If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(intent, was_applied.has_value(), timeout);
   return was_applied;

@@ -16,6 +16,11 @@ constexpr int kUnlimitedHoldCount = 4;
 constexpr int kMaxComparisonHoldCount = 4;
 // An idle NVMe host acknowledges one only with its next keep-alive.
 constexpr Duration kDelayAfterComparisonHold = std::chrono::seconds(4);
+// Covers the period of a VMFS heartbeat, whose next command acknowledges the previous one.
+constexpr Duration kAcknowledgementTimeout = std::chrono::seconds(5);
+constexpr Duration kAcknowledgementPollInterval = std::chrono::milliseconds(50);
+// From the last poll. It lasts through the next pass and hold.
+constexpr uint32_t kComparisonHoldMilliseconds = 2000;
 constexpr uint64_t kFirstWriteLimit = 4 * kMiB;  // In bytes per second.
 constexpr Duration kDelayAfterExpiredHold = std::chrono::milliseconds(500);
 // A hold follows a pass that is this short.
@@ -41,7 +46,15 @@ Task<Status> Cutover::catch_up_and_commit() {
     if (*is_committed) co_return Status();
     if (!comparison_status) {
       if (++comparison_hold_count == kMaxComparisonHoldCount) co_return comparison_status;
-      co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
+      // Most hosts acknowledge without a delay of their requests, so the first wait has none.
+      if (comparison_hold_count > 1 &&
+          supports_feature(context_.source_level, Feature::kComparisonHolds)) {
+        const Result<bool> is_acknowledged = co_await wait_for_acknowledgements();
+        if (!is_acknowledged) co_return forward_error(is_acknowledged);
+        if (*is_acknowledged) continue;
+      } else {
+        co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
+      }
     }
     record_probe("move.hold_expired");
     if (expired_count >= kUnlimitedHoldCount) context_.lower_write_limit(kFirstWriteLimit);
@@ -64,6 +77,19 @@ Task<Status> Cutover::catch_up_and_wait_for_paths() {
     // The wait has no bound. The next pass limits the hosts again if it needs to.
     context_.progress.set_write_bytes_per_second(0);
     co_await sleep_for(context_.clock, kPathPollInterval);
+  }
+}
+
+Task<Result<bool>> Cutover::wait_for_acknowledgements() {
+  const TimePoint deadline = context_.clock.get_time() + kAcknowledgementTimeout;
+  while (true) {
+    const bool is_expired = context_.clock.get_time() >= deadline;
+    proto::MoveQuery query;
+    query.set_comparison_hold_milliseconds(is_expired ? 0 : kComparisonHoldMilliseconds);
+    const auto result = co_await context_.source.send_query(query);
+    if (!result) co_return forward_error(result);
+    if (is_expired || !result->has_more()) co_return !is_expired;
+    co_await sleep_for(context_.clock, kAcknowledgementPollInterval);
   }
 }
 

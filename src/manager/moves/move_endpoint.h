@@ -12,10 +12,11 @@ class MoveEndpoint {
   // Outlasts a takeover and a full journal.
   static constexpr Duration kRequestTimeout = std::chrono::seconds(15);
 
-  MoveEndpoint(Runtime& runtime, const PoolLocator& pool, uint64_t move_id)
+  MoveEndpoint(Runtime& runtime, const PoolLocator& pool, uint64_t move_id,
+               Duration request_timeout = kRequestTimeout)
       : clock_(runtime),
         client_(create_pool_client(
-            runtime, pool, {.request_timeout = kRequestTimeout, .is_logging_enabled = false})),
+            runtime, pool, {.request_timeout = request_timeout, .is_logging_enabled = false})),
         move_id_(move_id) {}
 
   [[nodiscard]] PoolClient& get_client() const { return *client_; }

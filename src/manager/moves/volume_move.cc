@@ -11,6 +11,7 @@
 #include "manager/moves/image_plan.h"
 #include "manager/moves/live_copy.h"
 #include "manager/moves/move_resolution.h"
+#include "manager/moves/standby_update.h"
 
 namespace pairstore {
 namespace {
@@ -224,6 +225,7 @@ class Mover {
   // Fails with kNotFound if another round is needed.
   Task<Status> run_round(const MoveExport& state) {
     const TimePoint start_time = context_.clock.get_time();
+    const Task<> updater = update_standby_attributes_periodically();
     const uint64_t initial_bytes = context_.progress.copied_bytes();
     Status status = co_await start_round();
     // A move that its hosts cannot follow ends before its copy.
@@ -300,6 +302,19 @@ class Mover {
       if (!report && !report.error().is_retryable() && is_started && round == round_) {
         context_.copier.abort_copy(report.error());
       }
+    }
+  }
+
+  // For the standby mappings of earlier rounds. The sender of a change updates them too, but may
+  // stop first or not reach the destination.
+  Task<> update_standby_attributes_periodically() {
+    if (round_ == 0 || !supports_feature(context_.destination_level, Feature::kStandbyUpdates))
+      co_return;
+    while (true) {
+      const Result<bool> has_mappings =
+          co_await update_standby_attributes(context_.source, context_.destination);
+      if (has_mappings && !*has_mappings) co_return;
+      co_await sleep_for(context_.clock, kReportInterval);
     }
   }
 

@@ -197,6 +197,7 @@ class AccessControl {
   void remove_standby_mappings(uint64_t move_id);
   // Changes the move's standby mappings from DEPARTING to DEPARTED.
   void release_standby_mappings(uint64_t move_id);
+  void update_standby_mappings(uint64_t move_id, const proto::StandbyAttributes& attributes);
   // Undoes remove_volume(), given the result of an earlier describe_volume().
   void restore_volume(VolumeId volume_id, proto::VolumeAccess access);
   void remove_volume(VolumeId volume_id);

@@ -16,9 +16,10 @@ void AccessControl::assign_luns(const std::string& host_name) {
   LunSet used_luns = collect_used_luns(host_name);
   LunAllocator& allocator =
       lun_allocators_.try_emplace(host_name, catalog_.get_data_generation()).first->second;
+  const bool reuses_retired_luns = !catalog_.is_strict();
   for (auto& [volume_id, options] : mappings_by_credential_[host->credential_id()]) {
     if (options.lun) continue;
-    options.lun = allocator.allocate_lun(used_luns);
+    options.lun = allocator.allocate_lun(used_luns, reuses_retired_luns);
     view_versions_.invalidate_volume(host_name, volume_id);
     mappings_by_volume_[volume_id][host_name] = options;
     pages_.invalidate_volume(volume_id);
@@ -26,7 +27,9 @@ void AccessControl::assign_luns(const std::string& host_name) {
   if (!standby_mappings_.contains(host_name)) return;
   for (auto& [volume_id, standby] : standby_mappings_.at(host_name)) {
     if (standby.has_lun()) continue;
-    if (const auto lun = allocator.allocate_lun(used_luns)) standby.set_lun(*lun);
+    if (const auto lun = allocator.allocate_lun(used_luns, reuses_retired_luns)) {
+      standby.set_lun(*lun);
+    }
     view_versions_.invalidate_volumes(host_name);
   }
 }
@@ -80,7 +83,9 @@ void AccessControl::retire_lost_luns(uint64_t loss_count,
 
 void AccessControl::release_retired_luns(CredentialId credential_id) {
   const auto entry = lun_allocators_.find(std::string(get_host_name(credential_id)));
-  if (entry != lun_allocators_.end()) entry->second.release_retired_luns();
+  if (entry == lun_allocators_.end() || entry->second.get_retired_count() == 0) return;
+  entry->second.release_retired_luns();
+  if (catalog_.is_strict()) assign_luns(entry->first);
 }
 
 }  // namespace pairstore

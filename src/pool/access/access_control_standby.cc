@@ -1,6 +1,7 @@
 // The paths of stock hosts to the volumes that are moving into the pool or out of it.
 #include "pool/access/access_control.h"
 #include "protocol/host_rules.h"
+#include "protocol/move_rules.h"
 
 namespace pairstore {
 
@@ -29,8 +30,7 @@ void AccessControl::add_standby_mappings(const proto::StandbyMapping& fields,
     if (host == nullptr || !can_be_stock_host(*host)) continue;
     proto::StandbyMapping standby = fields;
     standby.set_host_name(host->name());
-    standby.set_is_read_only(mapping.is_read_only() ||
-                             (access.is_shared() && !mapping.allows_duplicate_writes()));
+    standby.set_is_read_only(is_standby_read_only(access, mapping));
     if (mapping.has_lun()) standby.set_lun(mapping.lun());
     HostStandbyMappings& mappings = standby_mappings_[host->name()];
     const auto earlier = std::ranges::find_if(mappings, [&fields](const auto& entry) {
@@ -79,6 +79,22 @@ void AccessControl::release_standby_mappings(uint64_t move_id) {
       standby.set_phase(proto::StandbyMapping::DEPARTED);
       view_versions_.invalidate_volumes(host_name);
     }
+  }
+}
+
+void AccessControl::update_standby_mappings(uint64_t move_id,
+                                            const proto::StandbyAttributes& attributes) {
+  for (const proto::StandbyAttributes::Entry& update : attributes.entries()) {
+    const auto host = standby_mappings_.find(update.host_name());
+    if (host == standby_mappings_.end()) continue;
+    const auto entry = host->second.find(update.volume_id());
+    if (entry == host->second.end() || entry->second.move_id() != move_id ||
+        entry->second.size_bytes() != update.former_size_bytes()) {
+      continue;
+    }
+    entry->second.set_size_bytes(update.size_bytes());
+    entry->second.set_is_read_only(update.is_read_only());
+    view_versions_.invalidate_volumes(update.host_name());
   }
 }
 

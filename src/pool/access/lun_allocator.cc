@@ -14,7 +14,7 @@ void LunAllocator::save(proto::AccessState::LunCursor& cursor) const {
   cursor.mutable_retired_luns()->Add(retired_luns_.begin(), retired_luns_.end());
 }
 
-std::optional<uint16_t> LunAllocator::allocate_lun(LunSet& used_luns) {
+std::optional<uint16_t> LunAllocator::allocate_lun(LunSet& used_luns, bool reuses_retired_luns) {
   for (size_t step = 0; step < used_luns.size(); ++step) {
     const bool is_preferred = step < kPreferredLunCount;
     const auto lun =
@@ -24,7 +24,7 @@ std::optional<uint16_t> LunAllocator::allocate_lun(LunSet& used_luns) {
     if (is_preferred) next_lun_ = lun + 1;
     return lun;
   }
-  if (retired_luns_.empty()) return std::nullopt;
+  if (!reuses_retired_luns || retired_luns_.empty()) return std::nullopt;
   const uint16_t lun = retired_luns_.front();
   retired_luns_.erase(retired_luns_.begin());
   retired_set_[lun] = false;

@@ -17,7 +17,7 @@ inline constexpr uint16_t kSkippedLunsPerDataLoss = 64;
 using LunSet = std::bitset<kMaxVolumeCount>;
 
 // Issues the LUNs of one host. A host that has not rescanned takes a reused LUN for its former
-// volume. So the preferred LUNs are issued in rotation, and a retired one only if no other is free.
+// volume. So the preferred LUNs are issued in rotation, and a retired one is skipped.
 class LunAllocator {
  public:
   // Each of the pool's data_loss_count losses can have discarded an allocator of the same host.
@@ -26,8 +26,9 @@ class LunAllocator {
   explicit LunAllocator(const proto::AccessState::LunCursor& cursor);
   void save(proto::AccessState::LunCursor& cursor) const;
 
-  // Adds a free LUN, if any, to used_luns and returns it.
-  std::optional<uint16_t> allocate_lun(LunSet& used_luns);
+  // Adds a free LUN, if any, to used_luns and returns it. If none is free, reuses_retired_luns
+  // takes the oldest retired one, as below feature level 6.
+  std::optional<uint16_t> allocate_lun(LunSet& used_luns, bool reuses_retired_luns = true);
   // For a LUN whose device the host may still have.
   void retire_lun(uint16_t lun);
   // The same for a host without a recorded login, as below feature level 4. It spares most

@@ -30,7 +30,8 @@ void remove_lifted_fences(MoveItem& item) {
 std::optional<TimePoint> ExportTracker::find_end_of_write_delay(const HostRequest& request) const {
   const TrackedExport* tracked = find_by_volume(request.volume_id);
   if (tracked == nullptr || !is_block_change(request.opcode)) return std::nullopt;
-  const TimePoint ready_time = tracked->restriction.get_ready_time();
+  const TimePoint ready_time =
+      tracked->restriction.get_ready_time(request.opcode == HostOpcode::kCompareAndWrite);
   return ready_time > clock_.get_time() ? std::optional(ready_time) : std::nullopt;
 }
 
@@ -114,6 +115,11 @@ Result<MoveQueryResult> ExportTracker::answer_query(const proto::MoveQuery& quer
   }
   if (!has_unchanged_volumes(query.move_id(), tracked.round)) end_round(tracked);
   result.set_log_state(tracked.round.log_state);
+  if (query.has_comparison_hold_milliseconds()) {
+    const Duration duration = std::chrono::milliseconds(query.comparison_hold_milliseconds());
+    tracked.restriction.hold_comparisons(clock_.get_time() + std::min(duration, kMaxHoldDuration));
+    result.set_has_more(!check_no_comparisons(tracked.round));
+  }
   if (query.has_list_items() && result.log_state() != MoveQueryResult::INVALIDATED) {
     list_items(query, tracked.round, result);
   }

@@ -32,7 +32,8 @@ class ExportTracker {
   void register_copier(uint64_t move_id, ClientId client_id);
   // True if the request comes from the mover or copier of a move, which volumes' limits exempt.
   [[nodiscard]] bool is_from_mover(const HostRequest& request) const;
-  // For list_items, read_write_log and report_progress. Requires the export's current round.
+  // For list_items, read_write_log, report_progress and comparison_hold_milliseconds. Requires the
+  // export's current round.
   Result<proto::MoveQueryResult> answer_query(const proto::MoveQuery& query);
   // Sets the members of move that are not stored.
   void add_progress(proto::MoveExport& move) const;

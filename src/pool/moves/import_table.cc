@@ -192,6 +192,10 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
     suspend_imports();
     return {};
   }
+  if (command.has_update_standby_mappings()) {
+    access_.update_standby_mappings(command.move_id(), command.update_standby_mappings());
+    return {};
+  }
   if (command.has_resume_import()) {
     resume_import(command.move_id(), command.resume_import());
     return {};

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "pool/moves/standby_attributes.h"
 #include "pool/replicas/replica_placement.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
@@ -111,6 +112,13 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
   if (query->has_read_change_log()) co_return read_change_log(query->read_change_log());
   if (query->has_list_images()) co_return list_images(*query);
   if (query->has_list_paths()) co_return list_paths(*query);
+  if (query->has_list_standby_attributes()) {
+    co_return list_standby_attributes(dependencies_.state, query->move_id(),
+                                      query->list_standby_attributes());
+  }
+  if (query->has_correct_standby_attributes()) {
+    co_return correct_standby_attributes(dependencies_.state, query->correct_standby_attributes());
+  }
   const Status status =
       dependencies_.state.get_exports().check_round(query->move_id(), query->round());
   if (!status) co_return forward_error(status);

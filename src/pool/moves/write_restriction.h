@@ -4,7 +4,7 @@
 
 namespace pairstore {
 
-// When the volumes of one move may next be written. The mover can slow or hold their writes. Both
+// When the volumes of one move may next be written. The mover can slow or hold their writes. All
 // restrictions expire, so a mover that dies or freezes cannot stall a host.
 class WriteRestriction {
  public:
@@ -17,14 +17,17 @@ class WriteRestriction {
   void hold_writes(TimePoint now, Duration duration) {
     if (hold_end_time_ <= now) hold_end_time_ = now + duration;
   }
+  // Replaces an earlier end_time.
+  void hold_comparisons(TimePoint end_time) { comparison_hold_end_time_ = end_time; }
   void charge_write(uint64_t payload_size, TimePoint now) {
     if (now >= limit_end_time_) return;
     limiter_.charge_cost(divide_by_rate(std::max(payload_size, kBlockSize), bytes_per_second_),
                          now);
   }
 
-  [[nodiscard]] TimePoint get_ready_time() const {
-    return std::max(hold_end_time_, std::min(limiter_.get_ready_time(), limit_end_time_));
+  [[nodiscard]] TimePoint get_ready_time(bool is_comparison) const {
+    return std::max({hold_end_time_, is_comparison ? comparison_hold_end_time_ : TimePoint::min(),
+                     std::min(limiter_.get_ready_time(), limit_end_time_)});
   }
 
  private:
@@ -32,6 +35,7 @@ class WriteRestriction {
   uint64_t bytes_per_second_ = 0;
   TimePoint limit_end_time_ = TimePoint::min();
   TimePoint hold_end_time_ = TimePoint::min();
+  TimePoint comparison_hold_end_time_ = TimePoint::min();
 };
 
 }  // namespace pairstore

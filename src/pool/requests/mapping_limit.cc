@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "pool/state/discardable_luns.h"
+
 namespace pairstore {
 namespace {
 
@@ -42,8 +44,9 @@ size_t count_incoming_mappings(const PoolState& state) {
 }
 
 // An NVMe controller announces a limit of namespaces, by which its host sizes a buffer.
-Status check_host_limit(const PoolState& state, const std::string& host_name) {
-  const size_t mapping_count = state.get_access().count_host_mappings(host_name);
+// moving_count mappings of the host belong to moves into the pool or out of it.
+Status check_host_limit(const PoolState& state, const std::string& host_name, size_t moving_count) {
+  const size_t mapping_count = state.get_access().count_host_mappings(host_name) + moving_count;
   const size_t retired_count = state.get_access().count_retired_luns(host_name);
   if (mapping_count + retired_count < kMaxVolumeCount) return {};
   if (mapping_count < kMaxVolumeCount) {
@@ -64,11 +67,15 @@ Status check_mapping_limit(const PoolState& state, const PoolConfig& pool,
                            const proto::Command& command) {
   const size_t added_count = count_added_mappings(state, command);
   if (added_count == 0) return {};
-  Status status = check_host_limit(state, command.access().map_volume().host().name());
-  for (const auto& mapping : get_incoming_access(state.get_catalog(), command).mappings()) {
-    if (status) status = check_host_limit(state, mapping.host_name());
+  std::map<std::string, size_t> moving_counts = count_moving_mappings(state);
+  for (const std::string& host_name : list_mapped_hosts(state.get_catalog(), command)) {
+    // Between two rounds a standby mapping has no image, and the next image takes its LUN.
+    const size_t standby_count =
+        command.has_move() ? 0 : state.get_access().get_standby_mappings(host_name).size();
+    Status status =
+        check_host_limit(state, host_name, std::max(moving_counts[host_name], standby_count));
+    if (!status) return status;
   }
-  if (!status) return status;
   const size_t count = state.get_access().get_mapping_count() + count_incoming_mappings(state);
   const uint64_t limit = std::min(kMaxMappingCount, pool.capacity_bytes / kCapacityBytesPerMapping);
   if (count + added_count <= limit) return {};

@@ -7,7 +7,7 @@ namespace pairstore {
 void ComparisonHistory::load(const proto::PoolMetadata& metadata) {
   *this = {};
   for (const proto::AppliedComparison& comparison : metadata.applied_comparisons()) {
-    add_comparison(comparison);
+    add_comparison(comparison, /*keeps_superseded=*/true);
   }
 }
 
@@ -20,16 +20,31 @@ void ComparisonHistory::save(proto::PoolMetadata& metadata) const {
 const proto::AppliedComparison* ComparisonHistory::find_equal(
     const proto::AppliedComparison& comparison) const {
   const auto entry = comparisons_.find(get_key(comparison));
-  return entry != comparisons_.end() && entry->second.digest() == comparison.digest() &&
-                 entry->second.length() == comparison.length()
+  return entry != comparisons_.end() && entry->second.length() == comparison.length()
              ? &entry->second
              : nullptr;
 }
 
-void ComparisonHistory::add_comparison(const proto::AppliedComparison& comparison) {
+const proto::AppliedComparison* ComparisonHistory::find_by_volume(VolumeId volume_id) const {
+  for (auto entry = comparisons_.lower_bound({volume_id, 0, 0, 0});
+       entry != comparisons_.end() && entry->second.volume_id() == volume_id; ++entry) {
+    if (!entry->second.is_superseded()) return &entry->second;
+  }
+  return nullptr;
+}
+
+void ComparisonHistory::add_comparison(const proto::AppliedComparison& comparison,
+                                       bool keeps_superseded) {
   if (!comparison.is_observed()) return;  // Release 6cec25df has tracked an ordinary write.
   const Key key = get_key(comparison);
-  if (const auto former = comparisons_.find(key); former != comparisons_.end()) {
+  Key first_key = key;
+  Key last_key = key;
+  if (!keeps_superseded) {
+    std::get<3>(first_key) = 0;
+    std::get<3>(last_key) = UINT64_MAX;
+  }
+  if (const auto former = comparisons_.lower_bound(first_key);
+      former != comparisons_.end() && former->first <= last_key) {
     remove_request(get_request_id(former->second));
   }
   remove_request(get_request_id(comparison));
@@ -47,8 +62,8 @@ std::vector<const proto::AppliedComparison*> ComparisonHistory::list_overlapping
     const RecordHeader& header) const {
   const uint64_t offset = header.volume_offset;
   std::vector<const proto::AppliedComparison*> comparisons;
-  const Key first_key{header.volume_id, offset - std::min(offset, max_length_), 0};
-  const Key end_key{header.volume_id, offset + header.length, 0};
+  const Key first_key{header.volume_id, offset - std::min(offset, max_length_), 0, 0};
+  const Key end_key{header.volume_id, offset + header.length, 0, 0};
   for (auto entry = comparisons_.lower_bound(first_key);
        entry != comparisons_.end() && entry->first < end_key; ++entry) {
     const proto::AppliedComparison& comparison = entry->second;
@@ -57,19 +72,37 @@ std::vector<const proto::AppliedComparison*> ComparisonHistory::list_overlapping
   return comparisons;
 }
 
-bool ComparisonHistory::record_write(CredentialId credential_id, const RecordHeader& header) {
+bool ComparisonHistory::record_write(CredentialId credential_id, const RecordHeader& header,
+                                     bool keeps_superseded) {
   bool has_changed = false;
   for (const proto::AppliedComparison* comparison : list_overlapping(header)) {
     const SessionRequestId id = get_request_id(*comparison);
     if (id == SessionRequestId{header.client_id, header.sequence_number}) continue;
     has_changed = true;
+    proto::AppliedComparison& entry = comparisons_.at(get_key(*comparison));
     if (comparison->credential_id() != credential_id) {
-      comparisons_.at(get_key(*comparison)).set_is_overwritten(true);
-    } else if (comparison->offset() >= header.volume_offset) {
+      entry.set_is_overwritten(true);
+    } else if (comparison->offset() < header.volume_offset) {
+      if (keeps_superseded) entry.set_is_overwritten(true);
+    } else if (keeps_superseded) {
+      entry.set_is_overwritten(true);
+      entry.set_is_superseded(true);
+    } else {
       remove_request(id);
     }
   }
   return has_changed;
+}
+
+void ComparisonHistory::replace_credential(CredentialId former_id, CredentialId new_id) {
+  std::vector<proto::AppliedComparison> entries;
+  for (const auto& [key, comparison] : comparisons_) {
+    if (comparison.credential_id() == former_id) entries.push_back(comparison);
+  }
+  for (proto::AppliedComparison& comparison : entries) {
+    comparison.set_credential_id(new_id);
+    add_comparison(comparison, /*keeps_superseded=*/true);  // Replaces the request's entry.
+  }
 }
 
 void ComparisonHistory::remove_request(const SessionRequestId& id) {

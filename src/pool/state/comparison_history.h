@@ -32,28 +32,28 @@ class ComparisonHistory {
   // Returns the entry that has the host, volume, range and digest of comparison, or null.
   [[nodiscard]] const proto::AppliedComparison* find_equal(
       const proto::AppliedComparison& comparison) const;
-  // Returns the volume's entry with the lowest offset, or null.
-  [[nodiscard]] const proto::AppliedComparison* find_by_volume(VolumeId volume_id) const {
-    const auto entry = comparisons_.lower_bound({volume_id, 0, 0});
-    const bool is_found = entry != comparisons_.end() && entry->second.volume_id() == volume_id;
-    return is_found ? &entry->second : nullptr;
-  }
+  // Returns the volume's entry with the lowest offset that is not superseded, or null.
+  [[nodiscard]] const proto::AppliedComparison* find_by_volume(VolumeId volume_id) const;
   [[nodiscard]] bool has_request(const SessionRequestId& id) const {
     return keys_by_request_.contains(id);
   }
 
-  void add_comparison(const proto::AppliedComparison& comparison);
-  // A host that writes a range again has stopped retrying its earlier commands for it.
+  // With keeps_superseded, from feature level 6, an entry outlasts its host's later writes of the
+  // range, because those can come from another process than the one that will retry.
+  void add_comparison(const proto::AppliedComparison& comparison, bool keeps_superseded);
   // Returns true if it has changed an entry.
-  bool record_write(CredentialId credential_id, const RecordHeader& header);
+  bool record_write(CredentialId credential_id, const RecordHeader& header, bool keeps_superseded);
+  // For the rotation of a host's credential.
+  void replace_credential(CredentialId former_id, CredentialId new_id);
   void remove_request(const SessionRequestId& id);
   void remove_comparisons(absl::FunctionRef<bool(const proto::AppliedComparison&)> is_obsolete);
 
  private:
-  using Key = std::tuple<VolumeId, uint64_t /*offset*/, CredentialId>;
+  using Key = std::tuple<VolumeId, uint64_t /*offset*/, CredentialId, uint64_t /*digest*/>;
 
   static Key get_key(const proto::AppliedComparison& comparison) {
-    return {comparison.volume_id(), comparison.offset(), comparison.credential_id()};
+    return {comparison.volume_id(), comparison.offset(), comparison.credential_id(),
+            comparison.digest()};
   }
 
   [[nodiscard]] std::vector<const proto::AppliedComparison*> list_overlapping(

@@ -162,8 +162,8 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
   change_log_.record_change(header.volume_id, header.volume_offset, header.length,
                             header.type == RecordType::kZero);
   if (!comparisons_.is_empty() && sessions_.check_session(header.client_id)) {
-    may_have_changed_tables_ |=
-        comparisons_.record_write(sessions_.get_owner(header.client_id).credential_id, header);
+    may_have_changed_tables_ |= comparisons_.record_write(
+        sessions_.get_owner(header.client_id).credential_id, header, catalog_.is_strict());
   }
   JournalGeneration& generation = generations_.back();
   const uint64_t first_sector = header.volume_offset / kSectorSize;
@@ -225,7 +225,7 @@ Status PoolState::apply_command(const JournalRecord& record) {
       volume_barrier_offsets_[command->persistent_reservation().volume_id()] = read_barrier_offset_;
       return access_.change_persistent_reservation(command->persistent_reservation());
     case proto::JournalCommand::kAppliedComparison:
-      comparisons_.add_comparison(command->applied_comparison());
+      comparisons_.add_comparison(command->applied_comparison(), catalog_.is_strict());
       return {};
     case proto::JournalCommand::kDeliveredReplies:
       for (const uint64_t sequence_number : command->delivered_replies().sequence_numbers()) {
@@ -237,6 +237,11 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kStockLogins:
       exports_.get_pinned_hosts().set_login_mask(command->stock_logins());
       release_retired_luns(command->stock_logins().host_name());
+      if (const proto::HostRecord* host =
+              access_.get_hosts().find_by_name(command->stock_logins().host_name());
+          host != nullptr && catalog_.is_strict()) {
+        remove_comparisons_after_logout(host->credential_id());
+      }
       return {};
     case proto::JournalCommand::kMaxEntryCount:
       catalog_.set_max_entry_count(std::max<size_t>(command->max_entry_count(), kMaxVolumeCount));
@@ -298,9 +303,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
       if (command.close_session().is_final() && sessions_.check_session(client_id)) {
         const CredentialId credential_id = sessions_.get_owner(client_id).credential_id;
         exports_.get_pinned_hosts().set_pinned(credential_id, false);
-        comparisons_.remove_comparisons([credential_id](const auto& comparison) {
-          return comparison.credential_id() == credential_id;
-        });
+        remove_comparisons_after_logout(credential_id);
         release_retired_luns(std::string(access_.get_host_name(credential_id)));
       }
       close_session(client_id, command.close_session().keeps_claims());
@@ -351,8 +354,7 @@ Status PoolState::apply_access_command(const proto::AccessCommand& command,
     return host == nullptr ? proto::HostRecord() : *host;
   };
   std::optional<HostChange> change;
-  if (catalog_.is_strict() && !host_name.empty() &&
-      !catalog_.get_protection_index().get_deleted_ids().empty()) {
+  if (catalog_.is_strict() && !host_name.empty()) {
     change = {copy_host_record(), {}, exports_.get_pinned_hosts().is_pinned(host_name)};
   }
   Status status = access_.apply_command(
@@ -360,7 +362,15 @@ Status PoolState::apply_access_command(const proto::AccessCommand& command,
       sessions_.decode_sequence_number(header.client_id, header.sequence_number));
   if (!change) return status;
   change->current = copy_host_record();  // Even a refused mapping stores its host's record.
-  apply_to_deleted_volumes(*change, access_, sessions_, catalog_);
+  if (!catalog_.get_protection_index().get_deleted_ids().empty()) {
+    apply_to_deleted_volumes(*change, access_, sessions_, catalog_);
+  }
+  const proto::HostRecord& previous = change->previous;
+  const proto::HostRecord& current = change->current;
+  if (!is_host_deleted(current) && current.registration_id() == previous.registration_id() &&
+      current.credential_id() != previous.credential_id()) {
+    comparisons_.replace_credential(previous.credential_id(), current.credential_id());
+  }
   return status;
 }
 
@@ -473,7 +483,17 @@ void PoolState::release_retired_luns(const std::string& host_name) {
   const proto::HostRecord* host = access_.get_hosts().find_by_name(host_name);
   if (host != nullptr && !has_iscsi_login(host_name)) {
     access_.release_retired_luns(host->credential_id());
+    ++metadata_version_;  // A mapping may have waited for one of them.
   }
+}
+
+void PoolState::remove_comparisons_after_logout(CredentialId credential_id) {
+  // A host that leaves over one protocol can still retry a command over the other.
+  const std::string host_name(access_.get_host_name(credential_id));
+  if (catalog_.is_strict() && exports_.get_pinned_hosts().is_pinned(host_name)) return;
+  comparisons_.remove_comparisons([credential_id](const auto& comparison) {
+    return comparison.credential_id() == credential_id;
+  });
 }
 
 void PoolState::close_session(ClientId client_id, bool keeps_claims) {

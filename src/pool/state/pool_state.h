@@ -122,6 +122,7 @@ class PoolState {
   [[nodiscard]] bool has_iscsi_login(const std::string& host_name) const;
   // Does nothing while the host has an iSCSI login.
   void release_retired_luns(const std::string& host_name);
+  void remove_comparisons_after_logout(CredentialId credential_id);
   void close_session(ClientId client_id, bool keeps_claims);
   void seal_generation(const JournalPosition& end);
 

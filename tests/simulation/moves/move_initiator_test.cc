@@ -40,6 +40,7 @@ class InitiatorCluster : public MoveCluster {
       record.set_allows_nqn_alone(true);
     }
     EXPECT_TRUE(execute_command(0, command));
+    last_host_record = record;
     MultipathHost& added = hosts_.emplace_back(world, protocol_, record, pairs[0].get_pool());
     wait_until([&] { return added.paths[0]->is_usable && added.paths[1]->has_volume; });
     return added;
@@ -100,6 +101,7 @@ class InitiatorCluster : public MoveCluster {
   }
 
   MultipathHost* host = nullptr;
+  proto::HostRecord last_host_record;
 
  private:
   Task<> run_worker(uint64_t first_block, Duration max_think_time) {
@@ -136,6 +138,13 @@ class MoveInitiatorTest : public testing::TestWithParam<HostProtocol>, protected
   Move begin_move_ignoring_paths() {
     const MoveRequest request{pairs[0].get_pool(), pairs[1].get_pool(), {"data"}, 0, 0, {}, true};
     return world.run_task(pairstore::begin_move(operator_process, request)).value();
+  }
+  proto::StandbyAttributes::Entry read_standby_attributes(const Move& move) {
+    proto::MoveQuery query;
+    query.set_move_id(move.id);
+    query.mutable_list_standby_attributes();
+    const auto result = world.run_task(pairs[1].administrator->query_move(query));
+    return result.value().standby_attributes().entries().at(0);
   }
   // The volume's first sector changes from 0 to 1, and the host abandons that path.
   void leave_comparison_unacknowledged() {
@@ -296,9 +305,86 @@ TEST_P(MoveInitiatorTest, CompareAndWriteOfAnUnmappedHostCancelsMovesUntilItIsDe
   EXPECT_EQ(read_block_natively(1), 1);
 }
 
+TEST_P(MoveInitiatorTest, HeartbeatWithoutOtherCommandsDoesNotCancelTheMove) {
+  host->connect_pool(pairs[1].get_pool());
+  ASSERT_TRUE(world.run_task(host->paths[0]->compare_and_write(0, 1)));
+  const auto mover = drive_move(begin_move(0, 1, {"data"}));
+  uint8_t value = 1;
+  while (!world.run_until([&] { return !mover.is_running(); }, 2900ms)) {
+    if (!world.run_task(host->paths[0]->compare_and_write(value, value + 1))) break;
+    ++value;
+  }
+  wait_until([&] { return !mover.is_running(); });
+  ASSERT_EQ(list_volumes(1, "data").volumes_size(), 1);
+  EXPECT_EQ(read_block_natively(1), value);
+}
+
+TEST_P(MoveInitiatorTest, StandbyMappingFollowsChangesDuringASlowRound) {
+  const Move move = begin_move(0, 1, {"data"}, /*max_bytes_per_second=*/16 * kKiB);
+  auto mover = drive_move(move);
+  world.run_for(10s);
+  ASSERT_THAT(list_awaited_hosts(), ElementsAre("alpha"));
+  for (uint64_t block = 0; block < 256; ++block) {
+    world.run_task(host->execute_command({.block = block, .value = 1}));
+  }
+  proto::Command resize;
+  resize.mutable_resize_volume()->set_name("data");
+  for (const uint64_t size_bytes : {4 * kMiB, 8 * kMiB}) {
+    resize.mutable_resize_volume()->set_size_bytes(size_bytes);
+    ASSERT_TRUE(execute_command(0, resize));
+    world.run_for(1s);
+    EXPECT_EQ(read_standby_attributes(move).size_bytes(), size_bytes);
+  }
+  change_access([this](proto::AccessCommand& command) {
+    *command.mutable_map_volume()->mutable_host() = last_host_record;
+    command.mutable_map_volume()->set_is_read_only(true);
+  });
+  world.run_for(1s);
+  EXPECT_TRUE(read_standby_attributes(move).is_read_only());
+  host->connect_pool(pairs[1].get_pool());
+  ASSERT_TRUE(world.run_task(std::move(mover)));
+  EXPECT_EQ(list_volumes(1, "data").volumes(0).size_bytes(), 8 * kMiB);
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, MoveInitiatorTest,
                          testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
                          [](const auto& test) { return format_protocol(test.param); });
+
+// All simulated machines have one address, so only its NVMe Host Identifier distinguishes a clone.
+class MoveCloneTest : public testing::Test, protected InitiatorCluster {
+ protected:
+  MoveCloneTest() : InitiatorCluster(HostProtocol::kNvme) {}
+
+  // The clone connects to the destination first, and the writer after delay.
+  void move_with_clone(Duration delay, bool is_clone_admitted) {
+    start_workers(1, 100ms);  // The source would take a silent writer for a stopped one.
+    world.run_for(2s);
+    auto mover = drive_move(begin_move(0, 1, {"data"}));
+    MultipathHost clone(world, HostProtocol::kNvme, last_host_record, pairs[0].get_pool(),
+                        /*host_identifier=*/1);
+    clone.connect_pool(pairs[1].get_pool());
+    world.run_for(delay);
+    EXPECT_EQ(clone.paths[2]->has_volume, is_clone_admitted);
+    ASSERT_TRUE(mover.is_running());
+    host->connect_pool(pairs[1].get_pool());
+    ASSERT_TRUE(world.run_task(std::move(mover)));
+    stop_workers_and_verify(1);
+    EXPECT_FALSE(clone.paths[2]->is_usable);
+  }
+};
+
+TEST_F(MoveCloneTest, WriterDisplacesACloneThatReachedTheDestinationFirst) {
+  move_with_clone(12s, /*is_clone_admitted=*/true);
+}
+
+TEST_F(MoveCloneTest, DestinationRefusesACloneWithItsOwnHostIdentifier) {
+  last_host_record.set_version(2);
+  last_host_record.set_allows_multiple_addresses(true);  // The equal address then proves nothing.
+  change_access(
+      [this](proto::AccessCommand& command) { *command.mutable_put_host() = last_host_record; });
+  world.run_for(5s);
+  move_with_clone(60s, /*is_clone_admitted=*/false);
+}
 
 TEST(MoveReservationTest, NewSessionsTakeOverTheRegistrations) {
   enum Action : uint8_t { kRegister = 0, kReserve = 1, kPreempt = 4 };

@@ -80,7 +80,8 @@ class NvmeMultipathPath final : public MultipathPath {
     co_await exchange_command(io_, capsule);
     const nvme::StatusCode status = io_->take_response(compare_id).status;
     EXPECT_THAT(status,
-                testing::AnyOf(nvme::StatusCode::kSuccess, nvme::StatusCode::kCompareFailure));
+                testing::AnyOf(nvme::StatusCode::kSuccess, nvme::StatusCode::kCompareFailure,
+                               nvme::StatusCode::kAnaInaccessible));
     co_return status == nvme::StatusCode::kSuccess;
   }
 
@@ -279,11 +280,12 @@ void IscsiMultipathPath::delay_write(BlockCommand command) {
 }
 
 MultipathHost::MultipathHost(World& world, HostProtocol protocol, proto::HostRecord record,
-                             const PoolLocator& first_pool)
-    : process_(world.add_process(record.name())),
+                             const PoolLocator& first_pool, uint8_t host_identifier)
+    : process_(world.add_process(record.name() + (host_identifier == 0 ? "" : "-clone"))),
       protocol_(protocol),
       record_(std::move(record)),
-      subsystem_nqn_(nvme::get_subsystem_nqn(first_pool)) {
+      subsystem_nqn_(nvme::get_subsystem_nqn(first_pool)),
+      host_identifier_(host_identifier) {
   connect_pool(first_pool);
 }
 
@@ -292,9 +294,10 @@ void MultipathHost::connect_pool(const PoolLocator& pool) {
     if (protocol_ == HostProtocol::kIscsi) {
       paths.push_back(std::make_unique<IscsiMultipathPath>(process_, pool, index, record_));
     } else {
+      nvme::ConnectOptions options{.host_nqn = record_.nqn(), .subsystem_nqn = subsystem_nqn_};
+      options.host_identifier = host_identifier_;
       paths.push_back(std::make_unique<NvmeMultipathPath>(
-          process_, nvme::list_target_addresses(pool).at(index),
-          nvme::ConnectOptions{.host_nqn = record_.nqn(), .subsystem_nqn = subsystem_nqn_}));
+          process_, nvme::list_target_addresses(pool).at(index), options));
     }
     path_tasks_.push_back(paths.back()->maintain_path());
   }

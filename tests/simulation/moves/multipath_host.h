@@ -31,7 +31,8 @@ class MultipathPath {
   // Connects, scans and checks the path without end.
   virtual Task<> maintain_path() = 0;
   virtual Task<BlockResult> execute_command(BlockCommand command) = 0;
-  // Sends a COMPARE AND WRITE of the first sector. Returns false for a miscompare.
+  // Sends a COMPARE AND WRITE of the first sector. Returns false for a miscompare, or if the
+  // volume has left the pool.
   virtual Task<bool> compare_and_write(uint8_t expected_value, uint8_t new_value) = 0;
   // The host abandons the path's connections after a write, which the network delays.
   virtual void delay_write(BlockCommand command) = 0;
@@ -72,7 +73,7 @@ class MultipathHost {
  public:
   // The NVMe subsystem is that of first_pool.
   MultipathHost(World& world, HostProtocol protocol, proto::HostRecord record,
-                const PoolLocator& first_pool);
+                const PoolLocator& first_pool, uint8_t host_identifier = 0);
 
   // Adds one path for each controller.
   void connect_pool(const PoolLocator& pool);
@@ -87,6 +88,7 @@ class MultipathHost {
   HostProtocol protocol_;
   proto::HostRecord record_;
   std::string subsystem_nqn_;
+  uint8_t host_identifier_;
   size_t current_index_ = 0;
   std::vector<Task<>> path_tasks_;
 };

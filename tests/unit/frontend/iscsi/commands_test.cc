@@ -40,6 +40,15 @@ TEST(LunAllocatorTest, ReusesTheOldestRetiredLunOnlyIfNoOtherIsFree) {
   for (const int expected : {300, 7, 3}) EXPECT_EQ(allocator.allocate_lun(used_luns), expected);
 }
 
+TEST(LunAllocatorTest, WithholdsARetiredLunUntilItsRelease) {
+  LunAllocator allocator(/*data_loss_count=*/0);
+  LunSet used_luns = LunSet().set().reset(3);
+  allocator.retire_lun(3);
+  EXPECT_EQ(allocator.allocate_lun(used_luns, /*reuses_retired_luns=*/false), std::nullopt);
+  allocator.release_retired_luns();
+  EXPECT_EQ(allocator.allocate_lun(used_luns, /*reuses_retired_luns=*/false), 3);
+}
+
 TEST_F(IscsiCommandTest, LunOfAMappingIsReusedOnlyAfterALogout) {
   for (const std::string name : {"unmapped", "deleted", "backup"}) create_volume(name);
   map_volume("unmapped", host_);

@@ -217,6 +217,37 @@ TEST_F(IscsiSharedVolumeTest, RetryOfAnAppliedCompareAndWriteIsNoMiscompare) {
   EXPECT_EQ(execute(path, request).sense_code, SenseCode::kMiscompare);
 }
 
+TEST_F(IscsiSharedVolumeTest, RetryAfterAnotherCommandOfItsHostIsNoMiscompare) {
+  const CommandRequest request = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
+  const Path original = log_in();
+  original->answers_target = false;
+  ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
+  const Path other = log_in();
+  ASSERT_EQ(execute(other, make_compare_and_write(0, fill_bytes('a'), fill_bytes('b'))).status,
+            StatusCode::kGood);
+  ASSERT_EQ(write_block(other, 'c'), StatusCode::kGood);
+  wait_for_checkpoint();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).kill();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).start();
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+
+  EXPECT_EQ(execute(log_in(), request).sense_code, SenseCode::kInternalFailure);
+  EXPECT_EQ(read_block_natively(), 'c');
+}
+
+TEST_F(IscsiSharedVolumeTest, RetryAfterACredentialRotationIsNoMiscompare) {
+  const CommandRequest request = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
+  const Path original = log_in();
+  original->answers_target = false;
+  ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
+  host_.set_credential_id(77);
+  put_host(host_);
+  ASSERT_TRUE(wait_until_closed(original));
+  wait_for_checkpoint();
+
+  EXPECT_EQ(execute(log_in(), request).sense_code, SenseCode::kInternalFailure);
+}
+
 TEST_F(IscsiSharedVolumeTest, AnUnacknowledgedWriteIsAppliedAgainAfterAnotherHostsWrite) {
   const Path other = log_in_new_host("beta");
   const Path original = log_in();
