@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/types.h"
+#include "config/cluster_config.h"
 #include "protocol/disks.pb.h"
 
 namespace pairstore {
@@ -22,11 +23,14 @@ inline bool is_disk_in_service(const proto::DataDiskStatus& disk) {
 inline uint64_t add_pending_repairs(proto::RedundancyStatus& status, uint64_t degraded_bytes,
                                     uint64_t used_bytes,
                                     const std::function<bool(size_t)>& is_shelf_complete) {
+  const uint64_t total_bytes = std::max<uint64_t>(used_bytes, kBlockSize);
+  // A retired quorum shelf has no data disks, but the pool still needs its vote.
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
+    if (!is_shelf_complete(shelf_index)) degraded_bytes = std::max(degraded_bytes, total_bytes);
+  }
   for (proto::DataDiskStatus& disk : *status.mutable_disks()) {
     uint64_t pending_bytes = disk.uncommitted_bytes() * status.data_column_count();
-    if (!is_shelf_complete(disk.shelf_index())) {
-      pending_bytes = std::max<uint64_t>(used_bytes, kBlockSize);
-    }
+    if (!is_shelf_complete(disk.shelf_index())) pending_bytes = total_bytes;
     if (pending_bytes == 0) continue;
     if (disk.health() == proto::DISK_HEALTH_ONLINE) disk.set_health(proto::DISK_HEALTH_REBUILDING);
     degraded_bytes = std::max(degraded_bytes, pending_bytes);

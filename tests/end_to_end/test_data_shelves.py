@@ -6,8 +6,9 @@ import tomllib
 
 import pytest
 
-from harness.cluster import CONTROLLERS, STALL_TOLERANT_SETTINGS
-from harness.redundancy import wait_for_redundancy
+from harness.cluster import CONTROLLERS, POOL, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.disk_files import fill_volume, has_contents
+from harness.redundancy import wait_for_redundancy, wait_for_repair
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -98,6 +99,29 @@ def test_retired_shelf_can_be_destroyed(start_pool):
     cluster.wait_for_pools(degraded_bytes=0, data_column_count=6, takeover_possible=True)
     cluster.run_dev("kill", "pair0-shelf4", "pair0-a")
     pool.verify_contents()
+
+
+@pytest.mark.parametrize("keeps_log", [True, False], ids=["mailbox_file", "directory"])
+def test_mailbox_is_restored_on_a_retired_quorum_shelf(unstarted_cluster, keeps_log):
+    cluster = unstarted_cluster.start(pool_size="64M", settings=SETTINGS)
+    wait_for_redundancy(cluster)
+    cluster.run_dev("add-shelf", "pair0")
+    contents = CONTENTS[:16 * MIB]
+    fill_volume(cluster, cluster.create_volume("data"), contents)
+    cluster.run("disk", "retire-shelf", SHELVES[0])
+    wait_for_repair(cluster)
+    owner = cluster.get_pool()["current_owner"]
+    cluster.run_dev("kill", SHELVES[0], SHELVES[2])
+    cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
+    for shelf in SHELVES[0], SHELVES[2]:
+        role = "mailbox" if keeps_log and shelf == SHELVES[0] else "*"
+        for path in (cluster.directory / shelf).glob(f"{POOL}-{role}.disk"):
+            path.unlink()
+    cluster.run_dev("start", SHELVES[0], SHELVES[2], *CONTROLLERS, *WATCHDOGS)
+    wait_until(lambda: "if one has lost only its mailbox disk" in cluster.get_pool()["reason"])
+    cluster.run("takeover", owner, "--accept-data-loss")
+    cluster.wait_for_pool(state="online")
+    assert has_contents(cluster, "data", contents)
 
 
 def test_quorum_shelf_is_drained_and_moves_to_another_machine(start_pool):

@@ -36,19 +36,28 @@ class Devices:
         self.stack = stack
         self.images = {}  # By device path.
 
-    def create_device(self, shelf=SHELF, size_mib=80):
+    def create_device(self, shelf=SHELF, size_mib=80, sector_size=512):
         """Return the device's canonical path."""
         image = self.directory / f"{len(self.images)}.image"
         with image.open("wb") as file:
             file.truncate(size_mib * MIB)
         path = image
         if shelf == SHELF:
-            path = Path(subprocess.check_output(["losetup", "--find", "--show", image],
-                                                text=True).strip())
+            path = Path(subprocess.check_output(
+                ["losetup", "--find", "--show", f"--sector-size={sector_size}", image],
+                text=True).strip())
             self.stack.callback(subprocess.run, ["losetup", "--detach", path], check=True)
         self.images[path] = image
         self.connect_device(path, shelf)
         return path
+
+    def add_second_path(self, path):
+        """Return another loop device of the same image, like the second port of a drive."""
+        second_path = Path(subprocess.check_output(
+            ["losetup", "--find", "--show", self.images[path]], text=True).strip())
+        self.stack.callback(subprocess.run, ["losetup", "--detach", second_path], check=True)
+        self.connect_device(second_path)
+        return second_path
 
     def connect_device(self, path, shelf=SHELF):
         (self.directory / shelf / path.name).symlink_to(path)
@@ -252,6 +261,59 @@ def test_replaced_device_does_not_return_after_a_restart(devices, start_gateway)
     verify_without_shelf(cluster, handle)
 
 
+def test_shelf_uses_the_recorded_device_despite_a_higher_number(devices, start_gateway):
+    cluster = devices.cluster
+    devices.start_cluster()
+    handle = fill_volume(cluster, start_gateway)
+    path = devices.find_device()
+    spare_path = devices.add_spare()
+    cluster.run("disk", "fail", DISK)
+    wait_until(lambda: devices.find_device() == spare_path)
+    wait_for_repair(cluster)
+    cluster.run_dev("kill", SHELF)
+    devices.disconnect_device(spare_path)
+    cluster.run_dev("start", SHELF)
+    wait_until(lambda: cluster.read_log("pair0-a").count("is a replacement") == 2)
+    wait_for_repair(cluster)
+    cluster.run_dev("kill", SHELF)
+    devices.connect_device(spare_path)
+    cluster.run_dev("start", SHELF)
+    wait_for_repair(cluster)
+    assert devices.find_device() == path
+    verify_without_shelf(cluster, handle)
+
+
+def test_drive_with_two_paths_is_taken_once_and_not_formatted(devices, start_gateway):
+    cluster = devices.cluster
+    for shelf in SHELVES:
+        paths = [devices.add_spare(shelf) for _ in range(2)]
+        if shelf == SHELF:
+            drive_paths = paths + [devices.add_second_path(path) for path in paths]
+    cluster.run_dev("up")
+    wait_for_repair(cluster)
+    handle = fill_volume(cluster, start_gateway)
+    wait_until(lambda: [devices.list_devices()[path]["state"] for path in drive_paths]
+               == ["in_use"] * 4, "every path is listed as in use")
+    for path in drive_paths:
+        assert "is in use" in cluster.run("disk", "format", SHELF, path, "--force",
+                                          expected_status=1).stderr
+    verify_without_shelf(cluster, handle)
+
+
+def test_spare_at_the_path_of_a_failed_device_replaces_it(devices):
+    shelf = SHELVES[1]
+    disk = f"{shelf}/{POOL}-data0"
+    devices.start_cluster()
+    path = devices.find_device(disk)
+    path.unlink()
+    wait_until(lambda: devices.find_device(disk) is None, "the disk fails")
+    with path.open("wb") as file:
+        file.truncate(80 * MIB)
+    devices.cluster.run("disk", "format", shelf, path)
+    wait_until(lambda: devices.find_device(disk) == path, "the spare is used")
+    wait_for_repair(devices.cluster)
+
+
 def test_new_pool_takes_spares_instead_of_its_predecessors_devices(devices, start_gateway):
     cluster = devices.cluster
     devices.start_cluster()
@@ -271,9 +333,9 @@ def test_larger_devices_add_capacity(devices, start_gateway):
     for key, value in ("data_disks_per_shelf", 4), ("data_disk_size", "15M"), ("capacity", "1G"):
         set_pool_key(cluster, key, value)
     devices.start_cluster(sizes_mib=(32, 32, 64, 64))
-    # Equal disks of 32 MiB hold 134 MiB.
-    wait_until(lambda: cluster.get_pool()["capacity_bytes"] > 170 * MIB)
-    contents = CONTENTS * 3 + CONTENTS[:24 * MIB]
+    # Equal disks of 32 MiB hold 108 MiB with the parity reserve.
+    wait_until(lambda: cluster.get_pool()["capacity_bytes"] > 160 * MIB)
+    contents = CONTENTS * 3 + CONTENTS[:14 * MIB]
     handle = fill_volume(cluster, start_gateway, contents)
     used_sizes = sorted(disk["used_bytes"] for disk in cluster.list_disks()
                         if disk["shelf"] == SHELF)
@@ -320,6 +382,15 @@ def test_shelf_moves_from_files_to_devices_online(device_factory, start_gateway)
     wait_for_repair(cluster)
     assert device_factory.find_device() == spare_path
     verify_without_shelf(cluster, handle)
+
+
+def test_format_refuses_sectors_above_the_block_size(devices):
+    try:
+        path = devices.create_device(sector_size=8192)
+    except subprocess.CalledProcessError:
+        pytest.skip("the kernel has no loop devices with sectors above the page size")
+    assert "sectors of 8192 bytes" in devices.cluster.run("disk", "format", SHELF, path,
+                                                          expected_status=1).stderr
 
 
 def test_format_refuses_devices_with_other_contents(devices, tmp_path):

@@ -44,7 +44,7 @@ def overwrite_randomly(cluster, seed, capacity_mib=CAPACITY_MIB):
             handle.pwrite(contents[offset:offset + CHUNK_SIZE], offset)
             if count % 128 == 0:
                 status = cluster.get_pools("pair0-a")[0]
-                unprotected_bytes = max(unprotected_bytes, status["unprotected_bytes"])
+                unprotected_bytes = max(unprotected_bytes, status["unprotected_bytes"] or 0)
     return contents, unprotected_bytes
 
 

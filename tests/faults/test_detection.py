@@ -104,6 +104,8 @@ def test_status_tells_an_unreachable_owner_from_a_dead_one(
     pair.network.partition(unreachable_nodes, [OTHER_HOST])
     view.wait_for_pools(OWNER, state="online", current_owner=OWNER, owner_unreachable=True)
     wait_until(lambda: "does not answer this machine" in view.run("status").stdout)
+    assert all(pool["degraded_bytes"] is None and pool["unprotected_bytes"] is None
+               for pool in view.get_pools(OWNER))
     pair.kill_both_controllers()
     for pool in view.get_pools():
         assert (pool["state"], pool["owner_unreachable"]) == ("offline", False)

@@ -19,7 +19,7 @@ def block_different_shelves(pair: IsolatedPair, load: RecordedLoad) -> None:
     pair.network.partition([OWNER], [SHELVES[0]])
     pair.network.partition([PARTNER], [SHELVES[1]])
     load.add_background_load(size="128M", hosts=2, block_size="64K")
-    wait_until(lambda: pair.get_pool()["degraded_bytes"] > 0, "the pool has degraded data")
+    wait_until(lambda: pair.get_pool()["degraded_bytes"], "the pool has degraded data")
     load.wait_for_writes(count=10_000)
 
 

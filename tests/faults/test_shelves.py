@@ -131,7 +131,7 @@ def test_writes_during_repair_reach_the_returning_shelf(
     remove_disks(pair)
     pair.throttle_shelves("16M")
     pair.start_nodes(SHELF)
-    wait_until(lambda: pair.get_pool()["degraded_bytes"] > 0, "data needs repair")
+    wait_until(lambda: pair.get_pool()["degraded_bytes"], "data needs repair")
     verify_without_other_shelf(pair, load)
 
 

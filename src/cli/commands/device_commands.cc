@@ -29,8 +29,8 @@ Task<Status> run_format(std::shared_ptr<DeviceArguments> arguments, Runtime& run
                          "{} serves no pool '{}'; use a pool of {} from the cluster file",
                          arguments->shelf_name, pool_name, pair.name);
   }
-  const Status status = format_devices(runtime, pair.shelves[shelf->shelf_index], arguments->paths,
-                                       arguments->format);
+  const Status status = format_devices(runtime, config, pair.shelves[shelf->shelf_index],
+                                       arguments->paths, arguments->format);
   if (!status) co_return status;
   for (const std::string& path : arguments->paths) {
     fmt::print("{} is a spare of {}\n", path, arguments->shelf_name);

@@ -67,6 +67,8 @@ std::vector<std::string> describe_late_protection(const Json& pool) {
   return notes;
 }
 
+bool is_known_nonzero(const Json& count) { return !count.is_null() && count != 0; }
+
 void append_disk_notes(const Json& pool, Table& notes) {
   const auto name = pool["name"].get<std::string>();
   const auto add_note = [&](const std::string& text) { notes.push_back({name, text}); };
@@ -75,7 +77,7 @@ void append_disk_notes(const Json& pool, Table& notes) {
         "Much slower than the other disks: {}; check the device and the network to the shelf",
         fmt::join(disks, ", ")));
   }
-  if (pool["unprotected_bytes"] != 0) {
+  if (is_known_nonzero(pool["unprotected_bytes"])) {
     add_note(format_rounded_size(pool["unprotected_bytes"]) +
              " of data has no parity, and would be lost with one more disk");
   }
@@ -91,7 +93,7 @@ void append_disk_notes(const Json& pool, Table& notes) {
                          format_rounded_size(size_bytes), pool["data_column_count"].dump(),
                          pool["parity_column_count"].dump()));
   }
-  if (pool["degraded_bytes"] != 0) {
+  if (is_known_nonzero(pool["degraded_bytes"])) {
     add_note(format_rounded_size(pool["degraded_bytes"]) +
              " of data has reduced redundancy; see `pairstore disk list`");
   }
@@ -122,7 +124,9 @@ void append_pool_notes(const Json& pool, Table& notes) {
     return;
   }
   if (pool["owner_unreachable"].get<bool>()) {
-    add_note("The owner is running, but does not answer this machine, so usage is unknown");
+    add_note(
+        "The owner is running, but does not answer this machine, so usage is unknown, as is "
+        "redundancy");
   }
   if (!get_text("checkpoint_obstacle").empty()) {
     add_note("Checkpoints fail, so writes wait once the journal is full: " +
@@ -180,11 +184,11 @@ void append_pool_notes(const Json& pool, Table& notes) {
                          fence_count - fences.size()));
   }
   append_disk_notes(pool, notes);
-  if (pool["lost_bytes"] != 0) {
+  if (is_known_nonzero(pool["lost_bytes"])) {
     add_note(format_rounded_size(pool["lost_bytes"]) + " in " + pool["lost_volume_count"].dump() +
              " volumes and snapshots cannot be read; see `pairstore loss list`");
   }
-  if (pool["lost_row_count"] != 0) {
+  if (is_known_nonzero(pool["lost_row_count"])) {
     add_note("The last scrub could not repair " + pool["lost_row_count"].dump() +
              " rows; `pairstore loss list` shows the blocks that are lost");
   }

@@ -1,5 +1,7 @@
 #include "manager/admin/mailbox_restoration.h"
 
+#include <utility>
+
 #include "ha/mailbox/mailbox_quorum.h"
 #include "manager/admin/relay_client.h"
 #include "protocol/api/messages.h"
@@ -21,7 +23,11 @@ struct RestorationPlan {
 bool has_original_data_disks(const proto::ShelfState& state, size_t shelf_index,
                              std::span<const stripes::StoredDisk> stored_disks) {
   for (const stripes::StoredDisk& stored : stored_disks) {
-    if (stored.address.shelf_index != shelf_index || stored.record.is_failed != 0) continue;
+    // The ID is 0 in a retired shelf, and in a slot that never had a disk.
+    if (stored.address.shelf_index != shelf_index || stored.record.is_failed != 0 ||
+        stored.record.disk_id == 0) {
+      continue;
+    }
     const int disk_index = kFirstDataDiskIndex + stored.address.slot_index;
     if (disk_index >= state.disks_size()) return false;
     const proto::DiskInfo& disk = state.disks(disk_index);
@@ -31,6 +37,13 @@ bool has_original_data_disks(const proto::ShelfState& state, size_t shelf_index,
     }
   }
   return !stored_disks.empty();
+}
+
+bool has_original_log_disk(const proto::ShelfState& state, size_t shelf_index,
+                           const proto::MailboxRecord& record) {
+  return std::cmp_less(shelf_index, record.log_disk_ids_size()) &&
+         std::cmp_less(kLogDiskIndex, state.disks_size()) &&
+         state.disks(kLogDiskIndex).disk_id() == record.log_disk_ids(static_cast<int>(shelf_index));
 }
 
 std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const ShelfStates& states,
@@ -54,10 +67,16 @@ std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const S
     return std::nullopt;
   }
   const stripes::ArrayState array = stripes::extract_array_state(plan.record.store_root());
+  std::bitset<kQuorumShelfCount> targets_with_log;
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {
-    plan.targets[index] =
-        index == plan.source_index || has_original_data_disks(shelves[index], index, array.disks);
+    const bool is_source = index == plan.source_index;
+    plan.targets[index] = is_source || has_original_data_disks(shelves[index], index, array.disks);
+    targets_with_log[index] =
+        is_source ||
+        (plan.targets[index] && has_original_log_disk(shelves[index], index, plan.record));
   }
+  // A retired shelf has no data disk to lose, so it qualifies even with an empty directory.
+  if (targets_with_log.count() >= kShelfMajority) plan.targets = targets_with_log;
   if (plan.targets.count() < kShelfMajority) return std::nullopt;
   return plan;
 }

@@ -114,7 +114,12 @@ Task<Status> wait_until_drained(Runtime& runtime, PoolLocator pool, size_t shelf
     if (!redundancy && now >= offline_deadline) co_return forward_error(redundancy);
     // The mask is empty while a new owner opens its store.
     if (redundancy && redundancy->committed_used_shelf_mask() != 0) {
-      if (!has_shelf(redundancy->committed_used_shelf_mask(), shelf_index)) co_return Status();
+      // A shelf whose addition no checkpoint has stored yet is in neither mask, but can hold data.
+      const bool has_disks = std::ranges::count(redundancy->disks(), shelf_index,
+                                                &proto::DataDiskStatus::shelf_index) > 0;
+      if (!has_disks && !has_shelf(redundancy->committed_used_shelf_mask(), shelf_index)) {
+        co_return Status();
+      }
       if (has_shelf(redundancy->committed_active_shelf_mask(), shelf_index)) {
         co_return make_error(ErrorCode::kStaleRequest,
                              "{} was added to pool {} again, which has ended its drain",

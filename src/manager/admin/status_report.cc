@@ -184,6 +184,10 @@ Json describe_pool(const PoolView& view) {
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
                                           ? reply.journal_size_bytes()
                                           : view.record.journal_capacity_bytes();
+  // Only a serving owner knows the state of the disks, and 0 would report them as sound.
+  const auto format_fault_count = [&view](uint64_t count) {
+    return view.get_server_index() ? Json(count) : Json();
+  };
   const Uuid uuid = Uuid::from_bytes(view.record.pool_uuid()).value_or(Uuid());
   return {{"name", pool.name},
           {"uuid", uuid.is_nil() ? "" : uuid.to_text()},
@@ -230,20 +234,21 @@ Json describe_pool(const PoolView& view) {
           {"days_until_full", space.has_days_until_full() ? Json(space.days_until_full()) : Json()},
           {"yielding_volumes", Json(std::vector<std::string>(reply.yielding_volume_names().begin(),
                                                              reply.yielding_volume_names().end()))},
-          {"degraded_bytes", reply.degraded_bytes()},
-          {"unprotected_bytes", redundancy.unprotected_bytes()},
+          {"degraded_bytes", format_fault_count(reply.degraded_bytes())},
+          {"unprotected_bytes", format_fault_count(redundancy.unprotected_bytes())},
           {"data_column_count", redundancy.data_column_count()},
           {"parity_column_count", redundancy.parity_column_count()},
           {"restriping_bytes", redundancy.restriping_bytes()},
           {"lacks_parity_reserve", redundancy.lacks_parity_reserve()},
-          {"failed_disk_count", std::ranges::count(redundancy.disks(), false, is_disk_in_service)},
+          {"failed_disk_count",
+           format_fault_count(std::ranges::count(redundancy.disks(), false, is_disk_in_service))},
           {"slow_disks", list_slow_disks(view)},
           {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
           {"completed_scrub_count", redundancy.completed_scrub_count()},
-          {"lost_row_count", redundancy.lost_row_count()},
-          {"lost_bytes", redundancy.losses().lost_bytes()},
-          {"lost_volume_count", redundancy.losses().volume_count()},
+          {"lost_row_count", format_fault_count(redundancy.lost_row_count())},
+          {"lost_bytes", format_fault_count(redundancy.losses().lost_bytes())},
+          {"lost_volume_count", format_fault_count(redundancy.losses().volume_count())},
           {"reads_per_second", reply.load().reads_per_second()},
           {"writes_per_second", reply.load().writes_per_second()},
           {"busy_fraction", reply.load().busy_fraction()},

@@ -50,12 +50,12 @@ interface Pool {
   days_until_full: number | null;
   nearly_full: boolean;
   full: boolean;
-  degraded_bytes: number;
-  unprotected_bytes: number;
-  failed_disk_count: number;
+  degraded_bytes: number | null;
+  unprotected_bytes: number | null;
+  failed_disk_count: number | null;
   slow_disks: string[];
-  lost_row_count: number;
-  lost_bytes: number;
+  lost_row_count: number | null;
+  lost_bytes: number | null;
   fences: { volume: string; writer: string }[];
   protection: {
     overdue_schedules: { name: string; reason: string }[];

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <glob.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 
 #include <filesystem>
 #include <set>
+#include <utility>
 
 #include "runtime/linux/errno_error.h"
 
@@ -51,6 +54,13 @@ Result<LockedFile> open_block_device(const std::string& path, DeviceAccess acces
     return make_error(
         ErrorCode::kUnavailable,
         "{} is in use: it is mounted, or a shelf, RAID array or other program holds it", path);
+  }
+  int sector_size = 0;  // The request fails for an image file.
+  if (ioctl(device.descriptor.get(), BLKSSZGET, &sector_size) == 0 &&
+      std::cmp_greater(sector_size, kBlockSize)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has sectors of {} bytes, but a disk needs sectors of at most {} bytes",
+                      path, sector_size, kBlockSize);
   }
   // O_EXCL has no effect on an image file. On a block device, udev takes the lock briefly.
   std::error_code error;

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 
 #include <filesystem>
+#include <map>
+#include <set>
 
 #include "config/units.h"
 #include "runtime/linux/block_devices.h"
@@ -95,6 +97,51 @@ Result<LockedFile> open_formattable_device(Runtime& runtime, const ShelfConfig& 
                     *contents);
 }
 
+// Returns an empty string if the device has no readable label.
+std::string read_disk_uuid(const std::string& path) {
+  const Result<LockedFile> device = open_block_device(path, DeviceAccess::kInspect);
+  alignas(kBlockSize) std::array<std::byte, kDiskLabelSize> slots{};
+  if (!device ||
+      pread(device->descriptor.get(), slots.data(), slots.size(), 0) != std::ssize(slots)) {
+    return "";
+  }
+  return parse_disk_label(slots).value_or(proto::DiskLabel()).disk_uuid();
+}
+
+// An exclusive open claims one device node, but a dual-ported drive has two. Returns the other
+// nodes of the drives at paths, opened exclusively. They are recognized by their label's UUID.
+Result<std::vector<LockedFile>> lock_other_paths(Runtime& runtime, const ClusterConfig& cluster,
+                                                 std::span<const std::string> paths) {
+  std::map<std::string, std::string> paths_by_uuid;
+  std::set<std::string> canonical_paths;
+  for (const std::string& path : paths) {
+    std::error_code error;
+    canonical_paths.insert(std::filesystem::canonical(path, error).string());
+    if (std::string uuid = read_disk_uuid(path); !uuid.empty()) paths_by_uuid[uuid] = path;
+  }
+  std::vector<LockedFile> devices;
+  if (paths_by_uuid.empty()) return devices;
+  std::vector<std::string> patterns;
+  for (const PairConfig& pair : cluster.pairs) {
+    for (const ShelfConfig& shelf : pair.shelves) {
+      std::ranges::copy(shelf.device_patterns, std::back_inserter(patterns));
+    }
+  }
+  for (const std::string& other_path : runtime.list_devices(patterns)) {
+    if (canonical_paths.contains(other_path)) continue;
+    const auto entry = paths_by_uuid.find(read_disk_uuid(other_path));
+    if (entry == paths_by_uuid.end()) continue;
+    Result<LockedFile> device = open_block_device(other_path, DeviceAccess::kExclusive);
+    if (!device) {
+      return make_error(device.error().code,
+                        "{} has the label of {}, so it is another path to that drive or a copy: {}",
+                        entry->second, other_path, device.error().message);
+    }
+    devices.push_back(std::move(*device));
+  }
+  return devices;
+}
+
 Status write_durably(const LockedFile& device, off_t offset, ByteSpan data) {
   const int descriptor = device.descriptor.get();
   if (pwrite(descriptor, data.data(), data.size(), offset) != std::ssize(data) ||
@@ -121,7 +168,7 @@ Status erase_signatures(const LockedFile& device) {
 
 }  // namespace
 
-Status format_devices(Runtime& runtime, const ShelfConfig& shelf,
+Status format_devices(Runtime& runtime, const ClusterConfig& cluster, const ShelfConfig& shelf,
                       std::span<const std::string> paths, const FormatOptions& options) {
   std::vector<LockedFile> devices;
   for (const std::string& path : paths) {
@@ -129,6 +176,8 @@ Status format_devices(Runtime& runtime, const ShelfConfig& shelf,
     if (!device) return forward_error(device);
     devices.push_back(std::move(*device));
   }
+  const auto other_paths = lock_other_paths(runtime, cluster, paths);
+  if (!other_paths) return forward_error(other_paths);
   for (const LockedFile& device : devices) {
     proto::DiskLabel label;
     label.set_is_spare(true);

@@ -16,16 +16,18 @@ bool is_of_other_installation(const proto::DiskLabel& label,
 }  // namespace
 
 DeviceInventory::DeviceInventory(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-                                 std::function<bool(const std::string&)> is_held)
+                                 std::function<std::vector<HeldDevice>()> list_held_devices)
     : runtime_(runtime),
       pool_(pool),
       shelf_(pool.get_pair().shelves[shelf_index]),
-      is_held_(std::move(is_held)),
+      list_held_devices_(std::move(list_held_devices)),
       probe_finished_(runtime) {}
 
 void DeviceInventory::start_scan() {
   std::vector<std::string> paths = runtime_.list_devices(shelf_.device_patterns);
-  std::erase_if(paths, is_held_);
+  for (const HeldDevice& held : list_held_devices_()) {
+    if (!held.is_failed) std::erase(paths, held.path);
+  }
   // Destroying a running probe would block until its read has ended.
   std::erase_if(entries_, [&](const auto& entry) {
     return !entry.second.probe.is_running() && !std::ranges::binary_search(paths, entry.first);
@@ -71,8 +73,14 @@ Task<bool> DeviceInventory::wait_for_scan(Duration timeout) {
 
 std::vector<DeviceInventory::Device> DeviceInventory::list_free_devices() const {
   std::vector<Device> devices;
+  const std::vector<HeldDevice> held_devices = list_held_devices_();
   for (const auto& [path, entry] : entries_) {
-    if (is_held_(path)) continue;
+    const bool is_spare =
+        entry.device && classify_device(*entry.device) == proto::DeviceInfo::STATE_SPARE;
+    const auto holds_path = [&path, is_spare](const HeldDevice& held) {
+      return held.path == path && !(held.is_failed && is_spare);
+    };
+    if (std::ranges::any_of(held_devices, holds_path)) continue;
     devices.push_back(entry.device.value_or(Device{
         .path = path, .status = make_error(ErrorCode::kTimeout, "{} has not answered yet", path)}));
   }
@@ -99,30 +107,31 @@ proto::DeviceInfo::State DeviceInventory::classify_device(const Device& device) 
                                                      : proto::DeviceInfo::STATE_SPARE;
 }
 
-std::optional<DeviceInventory::Device> DeviceInventory::find_slot_device(
+std::vector<DeviceInventory::Device> DeviceInventory::list_slot_devices(
     uint32_t disk_index, std::optional<std::string_view> pool_uuid) const {
-  std::optional<Device> best;
-  std::pair<uint64_t, uint64_t> best_rank;
-  for (const Device& device : list_free_devices()) {
-    if (!device.label || device.label->disk_index() != disk_index ||
-        classify_device(device) != proto::DeviceInfo::STATE_REPLACED) {
-      continue;
-    }
-    if (is_of_other_installation(*device.label, pool_uuid)) continue;
-    const std::pair rank(device.label->installation_number(), device.label->write_generation());
-    if (best && rank <= best_rank) continue;
-    best = device;
-    best_rank = rank;
-  }
-  return best;
+  std::vector<Device> devices = list_free_devices();
+  std::erase_if(devices, [&](const Device& device) {
+    return !device.label || device.label->disk_index() != disk_index ||
+           classify_device(device) != proto::DeviceInfo::STATE_REPLACED ||
+           is_of_other_installation(*device.label, pool_uuid);
+  });
+  std::ranges::stable_sort(devices, std::greater(), [](const Device& device) {
+    return std::pair(device.get_label().installation_number(),
+                     device.get_label().write_generation());
+  });
+  return devices;
 }
 
 std::vector<DeviceInventory::Device> DeviceInventory::list_spares(uint64_t min_size_bytes) const {
-  std::vector<Device> spares = list_free_devices();
-  std::erase_if(spares, [&](const Device& device) {
-    return classify_device(device) != proto::DeviceInfo::STATE_SPARE ||
-           device.size_bytes < min_size_bytes;
-  });
+  std::vector<Device> spares;
+  std::set<std::string> listed_uuids;
+  for (const Device& device : list_free_devices()) {
+    if (classify_device(device) == proto::DeviceInfo::STATE_SPARE &&
+        device.size_bytes >= min_size_bytes &&
+        listed_uuids.insert(device.get_label().disk_uuid()).second) {
+      spares.push_back(device);
+    }
+  }
   std::ranges::stable_sort(spares, {}, [](const Device& device) {
     return std::pair(device.label && device.label->pool().empty(), device.size_bytes);
   });
@@ -133,8 +142,17 @@ void DeviceInventory::reject_spare(const Device& spare) {
   if (spare.label) rejected_uuids_.insert(spare.label->disk_uuid());
 }
 
+void DeviceInventory::forget_spare(const Device& spare) {
+  for (auto& [path, entry] : entries_) {
+    if (entry.device && entry.device->get_label().disk_uuid() == spare.get_label().disk_uuid()) {
+      entry.device.reset();
+    }
+  }
+}
+
 void DeviceInventory::describe_devices(std::optional<std::string_view> pool_uuid,
                                        proto::ShelfState& state) const {
+  const std::vector<HeldDevice> held_devices = list_held_devices_();
   for (const Device& device : list_free_devices()) {
     if (device.label && is_other_pool_label(*device.label)) continue;
     proto::DeviceInfo& info = *state.add_devices();
@@ -145,6 +163,12 @@ void DeviceInventory::describe_devices(std::optional<std::string_view> pool_uuid
     if (!device.label) continue;
     if (is_of_other_installation(*device.label, pool_uuid))
       info.set_state(proto::DeviceInfo::STATE_FOREIGN);
+    const auto held =
+        std::ranges::find(held_devices, device.label->disk_uuid(), &HeldDevice::disk_uuid);
+    if (held != held_devices.end() && info.state() == proto::DeviceInfo::STATE_REPLACED) {
+      info.set_state(held->is_failed ? proto::DeviceInfo::STATE_FAILED
+                                     : proto::DeviceInfo::STATE_IN_USE);
+    }
     info.set_pool(device.label->pool());
     info.set_disk_index(device.label->disk_index());
   }

@@ -20,24 +20,40 @@ class DeviceInventory {
     uint64_t size_bytes = 0;  // Without the label.
     std::optional<proto::DiskLabel> label;
     Status status;  // Of the last attempt to read the label.
+
+    // Returns an empty message if the device has no label.
+    [[nodiscard]] const proto::DiskLabel& get_label() const {
+      return label ? *label : proto::DiskLabel::default_instance();
+    }
   };
 
-  // is_held tells whether the pool has opened a path. Such devices are in no result.
+  // A device that the pool has opened.
+  struct HeldDevice {
+    std::string path;
+    std::string disk_uuid;  // Empty unless its label is loaded.
+    bool is_failed = false;
+  };
+
+  // The path of a held device is in no result, unless that device has failed and the path now leads
+  // to a spare. A drive can have further paths, which are recognized by its label's UUID.
   DeviceInventory(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
-                  std::function<bool(const std::string&)> is_held);
+                  std::function<std::vector<HeldDevice>()> list_held_devices);
 
   void start_scan();
   // Resumes when every device has answered, or after timeout.
   Task<bool> wait_for_scan(Duration timeout);
 
-  // Returns the device that was last installed in the slot. If pool_uuid is known, it ignores
-  // those of other installations.
-  [[nodiscard]] std::optional<Device> find_slot_device(
+  // Returns the devices that are labelled for the slot, starting with the one that was installed
+  // last. If pool_uuid is known, it ignores those of other installations.
+  [[nodiscard]] std::vector<Device> list_slot_devices(
       uint32_t disk_index, std::optional<std::string_view> pool_uuid) const;
-  // Returns the spares that the pool may take: its own first, and then the smallest.
+  // Returns the spares that the pool may take: its own first, and then the smallest. A spare with
+  // several paths has only the first, so that the exclusive open decides between two pools.
   [[nodiscard]] std::vector<Device> list_spares(uint64_t min_size_bytes) const;
   // The spare has failed, and is not offered again until it is formatted.
   void reject_spare(const Device& spare);
+  // The spare has got another label, so the results for all its paths are outdated.
+  void forget_spare(const Device& spare);
   // Leaves out the devices of the shelf's other pools, which those report.
   void describe_devices(std::optional<std::string_view> pool_uuid, proto::ShelfState& state) const;
 
@@ -56,7 +72,7 @@ class DeviceInventory {
   Runtime& runtime_;
   PoolLocator pool_;
   const ShelfConfig& shelf_;
-  std::function<bool(const std::string&)> is_held_;
+  std::function<std::vector<HeldDevice>()> list_held_devices_;
   Condition probe_finished_;
   std::map<std::string, Entry> entries_;  // By path.
   std::set<std::string> rejected_uuids_;

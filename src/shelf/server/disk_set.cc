@@ -66,7 +66,8 @@ Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index, bool is_
   is_read_only_ = is_read_only;
   const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
   if (shelf.has_devices()) {
-    devices_.emplace(runtime_, pool, shelf_index, std::bind_front(&DiskSet::is_device_held, this));
+    devices_.emplace(runtime_, pool, shelf_index,
+                     std::bind_front(&DiskSet::list_held_devices, this));
   }
   const size_t disk_count =
       kFirstDataDiskIndex + (shelf.has_data_disks ? pool.get_pool().data_disks_per_shelf : 0);
@@ -272,7 +273,10 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   is_accepted_ = true;
   reservation_ = std::move(reservation);
   revoke_session_token();
-  if (devices_) co_await fill_new_slots();
+  if (devices_) {
+    co_await attach_recorded_devices();
+    co_await fill_new_slots();
+  }
   co_await shrink_unallocated_disks();
   check_memberships();
   ShelfDisk& log_disk = *disks_[kLogDiskIndex];
@@ -464,6 +468,7 @@ Task<> DiskSet::retry_disk(ShelfDisk& disk) {
 Task<> DiskSet::retry_failed_disks() {
   end_isolations();
   if (devices_) {
+    co_await attach_recorded_devices();
     co_await attach_devices(/*replaces_working_disks=*/false);
     co_await fill_new_slots();
   }

@@ -111,7 +111,12 @@ class DiskSet {
 
   // These are in disk_set_devices.cc, and require devices_.
   void add_empty_slot();
-  [[nodiscard]] bool is_device_held(const std::string& path) const;
+  std::unique_ptr<ShelfDisk> make_empty_slot(uint32_t disk_index);
+  [[nodiscard]] std::vector<DeviceInventory::HeldDevice> list_held_devices() const;
+  // Returns the ID that the last reservation names for the slot, or 0.
+  [[nodiscard]] uint64_t get_recorded_disk_id(uint32_t disk_index) const;
+  // Returns a number above those of the slot's present and earlier devices.
+  [[nodiscard]] uint64_t get_next_installation_number(uint32_t disk_index) const;
   // As of the last reservation. The owner knows what a particular slot needs.
   [[nodiscard]] uint64_t get_min_device_size() const;
   // True if the last reservation shows that the pool has never had a disk in the slot.
@@ -124,6 +129,9 @@ class DiskSet {
   Task<> attach_initial_devices();
   // Gives each failed slot the device with its label. Returns false if one is in use.
   Task<bool> attach_devices(bool replaces_working_disks);
+  // Installation numbers only choose a device until a reservation names the pool's. That one
+  // replaces a disk that this process has not installed, and that no owner has adopted.
+  Task<> attach_recorded_devices();
   Task<> fill_new_slots();
   Task<Status> install_device(uint32_t disk_index, uint64_t min_size_bytes, InstallSource source);
   Task<Status> install_spare(uint32_t disk_index, uint64_t min_size_bytes);

@@ -16,20 +16,49 @@ constexpr unsigned kInstallationEpochShift = 16;
 }  // namespace
 
 void DiskSet::add_empty_slot() {
-  ShelfDiskConfig config = make_disk_config(static_cast<uint32_t>(disks_.size()));
+  disks_.push_back(make_empty_slot(static_cast<uint32_t>(disks_.size())));
+}
+
+std::unique_ptr<ShelfDisk> DiskSet::make_empty_slot(uint32_t disk_index) {
+  ShelfDiskConfig config = make_disk_config(disk_index);
   auto error = make_error(
       ErrorCode::kNotFound,
       "no free device has the label of {}-data{}; connect it, or provide a spare of at least {} "
       "with `pairstore disk format {} DEVICE`",
       config.pool_name, config.disk_index - kFirstDataDiskIndex,
       format_size(get_min_device_size() + kDiskLabelSize), config.shelf_name);
-  disks_.push_back(make_disk(std::move(config), std::move(error)));
+  return make_disk(std::move(config), std::move(error));
 }
 
-bool DiskSet::is_device_held(const std::string& path) const {
-  return std::ranges::any_of(disks_, [&](const auto& disk) {
-    return disk && disk->get_config().is_device && disk->get_config().path == path;
-  });
+std::vector<DeviceInventory::HeldDevice> DiskSet::list_held_devices() const {
+  std::vector<DeviceInventory::HeldDevice> devices;
+  for (const auto& disk : disks_) {
+    if (!disk || !disk->get_config().is_device) continue;
+    devices.push_back({.path = disk->get_config().path,
+                       .disk_uuid = disk->get_label().disk_uuid(),
+                       .is_failed = !disk->get_status() && disk->check_progress()});
+  }
+  return devices;
+}
+
+uint64_t DiskSet::get_recorded_disk_id(uint32_t disk_index) const {
+  for (const proto::ShelfIdentity::KnownDisk& disk : identity_.known_disks()) {
+    if (disk.shelf_index() == shelf_index_ && disk.disk_index() == disk_index)
+      return disk.disk_id();
+  }
+  return 0;
+}
+
+uint64_t DiskSet::get_next_installation_number(uint32_t disk_index) const {
+  // The mailbox disk has the last number, unless it was lost since.
+  uint64_t last_number = get_mailbox_disk().get_label().installation_number();
+  for (const auto& disk : disks_) {
+    last_number = std::max(last_number, disk->get_config().installation_number);
+  }
+  for (const auto& device : devices_->list_slot_devices(disk_index, find_pool_uuid())) {
+    last_number = std::max(last_number, device.get_label().installation_number());
+  }
+  return std::max(last_number + 1, reservation_.epoch() << kInstallationEpochShift);
 }
 
 uint64_t DiskSet::get_min_device_size() const {
@@ -87,10 +116,19 @@ Task<bool> DiskSet::attach_devices(bool replaces_working_disks) {
   bool is_complete = true;
   for (uint32_t index = kFirstDataDiskIndex; index < kFirstDataDiskIndex + kMaxDataDisksPerShelf;
        ++index) {
-    const std::optional<DeviceInventory::Device> device =
-        devices_->find_slot_device(index, find_pool_uuid());
-    if (!device || !device->label) continue;
-    const uint64_t number = device->label->installation_number();
+    std::vector<DeviceInventory::Device> candidates =
+        devices_->list_slot_devices(index, find_pool_uuid());
+    // A disk that has failed may return under another path, but an outdated one must not.
+    if (const uint64_t recorded_id = get_recorded_disk_id(index);
+        recorded_id != 0 && index < disks_.size() && disks_[index]->is_open()) {
+      std::erase_if(candidates, [&](const DeviceInventory::Device& candidate) {
+        const uint64_t disk_id = candidate.get_label().disk_id();
+        return disk_id != recorded_id && disk_id != disks_[index]->get_label().disk_id();
+      });
+    }
+    if (candidates.empty()) continue;
+    const DeviceInventory::Device& device = candidates.front();
+    const uint64_t number = device.get_label().installation_number();
     if (index < disks_.size()) {
       const ShelfDisk& disk = *disks_[index];
       const bool is_misplaced =
@@ -101,11 +139,32 @@ Task<bool> DiskSet::attach_devices(bool replaces_working_disks) {
                                                : !disk.is_isolated() && number >= current_number;
       if (!is_better) continue;
     }
-    const Status status =
-        co_await open_slot_device(index, device->path, number, /*is_spare=*/false);
+    const Status status = co_await open_slot_device(index, device.path, number, /*is_spare=*/false);
     is_complete = is_complete && (status || status.error().code != ErrorCode::kUnavailable);
   }
   co_return is_complete;
+}
+
+Task<> DiskSet::attach_recorded_devices() {
+  for (uint32_t index = kFirstDataDiskIndex; index < disks_.size(); ++index) {
+    const ShelfDisk& disk = *disks_[index];
+    const uint64_t recorded_id = get_recorded_disk_id(index);
+    // The record names a new disk only after the next checkpoint.
+    if (!disk.is_label_loaded() || disk.get_label().disk_id() == recorded_id ||
+        disk.get_config().may_take_spare || disk.has_been_synced() || disk.is_isolated()) {
+      continue;
+    }
+    const std::vector<DeviceInventory::Device> devices =
+        devices_->list_slot_devices(index, find_pool_uuid());
+    const auto recorded = std::ranges::find_if(devices, [&](const DeviceInventory::Device& device) {
+      const proto::DiskLabel& label = device.get_label();
+      return label.disk_id() == recorded_id && label.disk_uuid() != disk.get_label().disk_uuid() &&
+             label.reservation().epoch() <= reservation_.epoch();
+    });
+    if (recorded == devices.end()) continue;
+    std::ignore = co_await open_slot_device(
+        index, recorded->path, recorded->get_label().installation_number(), /*is_spare=*/false);
+  }
 }
 
 Task<> DiskSet::fill_new_slots() {
@@ -113,8 +172,10 @@ Task<> DiskSet::fill_new_slots() {
     const ShelfDisk& disk = *disks_[index];
     const bool is_empty =
         !disk.is_open() || (disk.get_config().is_device && !check_membership(disk));
-    if (!is_empty || !is_new_slot(index) || devices_->find_slot_device(index, find_pool_uuid()))
+    if (!is_empty || !is_new_slot(index) ||
+        !devices_->list_slot_devices(index, find_pool_uuid()).empty()) {
       continue;
+    }
     std::ignore = co_await install_spare(index, /*min_size_bytes=*/0);
   }
 }
@@ -142,8 +203,7 @@ Task<Status> DiskSet::install_spare(uint32_t disk_index, uint64_t min_size_bytes
     co_return disks_[disk_index]->check_progress();
   }
   min_size_bytes = std::max(min_size_bytes, get_min_device_size());
-  const uint64_t number = std::max(get_mailbox_disk().get_label().installation_number() + 1,
-                                   reservation_.epoch() << kInstallationEpochShift);
+  const uint64_t number = get_next_installation_number(disk_index);
   const ShelfDisk::LabelChange set_number = [number](proto::DiskLabel& label) {
     label.set_installation_number(number);
   };
@@ -154,8 +214,16 @@ Task<Status> DiskSet::install_spare(uint32_t disk_index, uint64_t min_size_bytes
     if (!opened) continue;  // Another pool may have taken it.
     co_await get_mailbox_disk().write_label(set_number);
     const Status status = disks_[disk_index]->get_status();
+    if (!status) devices_->reject_spare(spare);
+    devices_->forget_spare(spare);
+    if (!status && status.error().code == ErrorCode::kCorruption) {
+      // It is no spare any more: another pool has taken it under another path since the scan.
+      const Status vacated = co_await vacate_slot(disk_index);
+      if (!vacated) co_return vacated;
+      disks_[disk_index] = make_empty_slot(disk_index);
+      continue;
+    }
     if (!status) {
-      devices_->reject_spare(spare);
       co_return make_error(ErrorCode::kIoError, "the spare has failed: {}", status.error().message);
     }
     Logger(shelf_name)
@@ -175,6 +243,11 @@ proto::ShelfState DiskSet::list_devices() const {
   devices_->describe_devices(find_pool_uuid(), state);
   for (const auto& disk : disks_) {
     if (!disk || !disk->get_config().is_device) continue;
+    // The path of a failed disk can lead to a spare that has been connected instead.
+    if (std::ranges::count(state.devices(), disk->get_config().path, &proto::DeviceInfo::path) >
+        0) {
+      continue;
+    }
     const Status status = disk->get_status();
     proto::DeviceInfo& info = *state.add_devices();
     info.set_path(disk->get_config().path);

@@ -304,6 +304,7 @@ void ShelfDisk::write(uint64_t offset, ByteSpan data, Durability durability,
 }
 
 void ShelfDisk::sync(Callback<Result<uint64_t>> on_complete) {
+  has_been_synced_ = true;
   background_tasks_.add_task(run_sync(std::move(on_complete)));
 }
 

@@ -96,6 +96,8 @@ class ShelfDisk {
   [[nodiscard]] uint64_t get_size() const;
   [[nodiscard]] bool is_open() const { return file_.has_value(); }
   [[nodiscard]] bool is_label_loaded() const { return label_.disk_id() != 0; }
+  // True once an owner has asked for a sync, which it does only for a disk that it has adopted.
+  [[nodiscard]] bool has_been_synced() const { return has_been_synced_; }
   [[nodiscard]] bool is_empty_without_space() const { return is_empty_without_space_; }
   // Empty until the label is loaded.
   [[nodiscard]] const proto::DiskLabel& get_label() const { return label_; }
@@ -131,6 +133,7 @@ class ShelfDisk {
   Status membership_status_;
   Status isolation_status_;
   bool is_space_allocated_ = false;
+  bool has_been_synced_ = false;
   bool is_empty_without_space_ = false;  // As of the last attempt to load the label.
   bool is_updating_label_ = false;
   size_t label_update_count_ = 0;  // Running and waiting.

@@ -92,9 +92,15 @@ bool LogStore::should_cancel_waiting_reads() const {
 }
 
 Task<Status> LogStore::open(std::string root) {
+  const bool is_new_pool = root.empty();
   Result<Checkpoint> checkpoint = co_await load_checkpoint(log_, slicer_, std::move(root));
   if (!checkpoint) co_return forward_error(checkpoint);
   protected_capacity_bytes_ = checkpoint->protected_capacity_bytes;
+  // The capacity may exceed the devices, but hosts never get their parity reserve.
+  if (is_new_pool && environment_.pool.get_pair().has_devices()) {
+    protected_capacity_bytes_ = std::min(environment_.pool.get_pool().capacity_bytes,
+                                         array_->get_max_protected_capacity_bytes());
+  }
   confirmed_ = make_pinned(std::move(*checkpoint), 0);
   is_recounting_ = is_reclaiming() && confirmed_->map.ownership_tree.detach_count > 0;
   should_merge_data_ =
@@ -364,12 +370,14 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
       .unreleased_segment_count = unreleased_segment_count_};
 }
 
-// A raised capacity takes effect only once the disks keep parity for it with a shelf down.
+// A raised capacity takes effect only once the disks keep parity for it with a shelf down. With
+// devices, hosts get the part of it for which they do.
 uint64_t LogStore::get_max_capacity_bytes() const {
   if (protected_capacity_bytes_ == 0 || array_->has_parity_reserve()) {
     return array_->get_max_capacity_bytes();
   }
-  return protected_capacity_bytes_;
+  return environment_.pool.get_pair().has_devices() ? array_->get_max_protected_capacity_bytes()
+                                                    : protected_capacity_bytes_;
 }
 
 Task<SpacePlan> LogStore::plan_transaction(const CheckpointBatch& batch) {

@@ -55,4 +55,13 @@ uint64_t ArrayShape::get_max_capacity_bytes() const {
   return static_cast<uint64_t>(end - block_counts.begin()) * kBlockSize;
 }
 
+uint64_t ArrayShape::get_max_protected_capacity_bytes() const {
+  const auto block_counts =
+      std::views::iota(uint64_t{1}, (get_max_capacity_bytes() / kBlockSize) + 1);
+  const auto end = std::ranges::partition_point(block_counts, [this](uint64_t block_count) {
+    return can_hold_with_parity(block_count * kBlockSize);
+  });
+  return static_cast<uint64_t>(end - block_counts.begin()) * kBlockSize;
+}
+
 }  // namespace pairstore::stripes

@@ -18,6 +18,8 @@ struct ArrayShape {
   [[nodiscard]] bool can_hold_with_parity(uint64_t data_bytes) const;
   // Returns the highest capacity for which they have the default size.
   [[nodiscard]] uint64_t get_max_capacity_bytes() const;
+  // Returns the highest capacity for which can_hold_with_parity() is true.
+  [[nodiscard]] uint64_t get_max_protected_capacity_bytes() const;
 };
 
 }  // namespace pairstore::stripes

@@ -285,6 +285,9 @@ uint64_t DiskTable::get_min_disk_size() const {
 }
 
 bool DiskTable::grow_disks(bool may_differ) {
+  // The active shelves may have larger disks than a draining one. Its disks would become too small
+  // while they still hold data, and the drain could no longer be cancelled.
+  if (select_disks(&Disk::is_draining).any()) return false;
   const auto count_extents = [this](uint64_t size_bytes) {
     return grow_geometry(geometry_, size_bytes, get_active_shelf_count()).extents_per_disk;
   };

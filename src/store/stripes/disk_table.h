@@ -90,6 +90,7 @@ struct Disk {
   uint64_t rebuilt_bytes = 0;  // By this owner.
 
   [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
+  [[nodiscard]] bool is_draining() const { return role == ShelfRole::kDraining; }
   [[nodiscard]] bool is_original_missing() const { return is_replaced || is_rolled_back; }
   [[nodiscard]] bool needs_rebuild() const { return is_original_missing() || is_too_small; }
   // Includes a failed, stalled or suspended disk, which reads use as a last resort.
@@ -136,6 +137,7 @@ class DiskTable {
   void set_shelf_role(size_t shelf_index, ShelfRole role);
   // Gives every disk the extents that fit into the smallest one. With may_differ, a larger disk
   // also gets those further extents that segments can use. Returns true if any disk has grown.
+  // No disk grows while a shelf is draining.
   bool grow_disks(bool may_differ);
   // Reads the DiskArray's states, and adds new disks.
   void refresh_states();

@@ -33,13 +33,16 @@ bool ReplacementController::can_rebuild_together(const DiskMask& candidates) con
 }
 
 bool ReplacementController::can_replace(size_t disk_index) const {
-  return !is_required(disk_index) && can_rebuild_together(select_candidates().set(disk_index)) &&
+  const DiskMask candidates = select_candidates().set(disk_index);
+  return !table_.depends_on_disk(disk_index, disks_.select_disks(&Disk::is_intact) & ~candidates) &&
+         can_rebuild_together(candidates) &&
          disks_.has_write_quorum(disks_.select_disks(&Disk::is_intact).reset(disk_index));
 }
 
 DiskMask ReplacementController::select_candidates() const {
   return disks_.select_disks([](const Disk& disk) {
-    return disk.needs_rebuild() &&
+    // A draining disk gets no new extents, so its size is no reason to give up its contents.
+    return (disk.is_draining() ? disk.is_original_missing() : disk.needs_rebuild()) &&
            (disk.is_replaced ? disk.state.is_available : disk.is_in_service());
   });
 }
@@ -57,8 +60,11 @@ void ReplacementController::start_safe_rebuilds() {
   if (is_awaiting_probes_ && table_.get_degraded_bytes() > 0) return;
   // The decision comes first, because an invalidated disk counts as intact.
   DiskMask safe_disks = can_rebuild_together(candidates) ? candidates : DiskMask();
+  // A candidate that is only too small is intact, but is no source once it has been chosen.
+  DiskMask source_disks = disks_.select_disks(&Disk::is_intact);
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    if (safe_disks[index] && is_required(index)) safe_disks.reset(index);
+    if (safe_disks[index] && table_.depends_on_disk(index, source_disks)) safe_disks.reset(index);
+    if (safe_disks[index]) source_disks.reset(index);
   }
   if (is_mutation_enabled("original-disk-wait")) safe_disks = candidates;
   if (safe_disks != candidates) record_probe("stripes.original_disk_awaited");

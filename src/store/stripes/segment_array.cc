@@ -320,6 +320,10 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     return get_shape().get_max_capacity_bytes();
   }
 
+  uint64_t get_max_protected_capacity_bytes() const override {
+    return get_shape().get_max_protected_capacity_bytes();
+  }
+
   proto::RedundancyStatus get_redundancy_status() const override {
     proto::RedundancyStatus status;
     status.set_lacks_parity_reserve(!has_parity_reserve());

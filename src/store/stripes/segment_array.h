@@ -239,6 +239,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   [[nodiscard]] virtual bool has_parity_reserve() const = 0;
   // See StoreUsage::max_capacity_bytes. Absent and failed disks count too.
   [[nodiscard]] virtual uint64_t get_max_capacity_bytes() const = 0;
+  // Returns the highest capacity for which has_parity_reserve() would be true.
+  [[nodiscard]] virtual uint64_t get_max_protected_capacity_bytes() const = 0;
 };
 
 // environment must outlive the result.

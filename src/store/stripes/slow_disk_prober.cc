@@ -73,25 +73,44 @@ void SlowDiskProber::start_episode(History& history) const {
   history.episode = {.first_probe_time = now + history.hold_time, .probe_size = kFirstProbeSize};
 }
 
+ShelfMask SlowDiskProber::start_peer_transfers(size_t disk_index, uint64_t size_bytes) {
+  const size_t probed_shelf_index = disks_.get_disk(disk_index).address.shelf_index;
+  ShelfMask shelves;
+  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    const size_t shelf_index = disks_.get_disk(index).address.shelf_index;
+    if (shelf_index == probed_shelf_index || shelves[shelf_index] ||
+        !disks_.get_disk(index).is_preferred()) {
+      continue;
+    }
+    shelves.set(shelf_index);
+    // Further transfers to a shelf that lags would only delay the checkpoints' writes there.
+    PeerTransfer& peer = peer_transfers_[shelf_index];
+    if (!peer.task.is_running()) peer.task = run_peer_transfer(peer, index, size_bytes);
+  }
+  return shelves;
+}
+
+Task<> SlowDiskProber::run_peer_transfer(PeerTransfer& peer, size_t disk_index,
+                                         uint64_t size_bytes) {
+  peer.start_time = environment_.runtime.get_time();
+  peer.time = co_await measure_transfer(disk_index, size_bytes);
+}
+
 Task<> SlowDiskProber::probe_disk(size_t disk_index) {
   History& history = histories_[disk_index];
   const uint64_t size_bytes = history.episode->probe_size;
   const Task<std::optional<Duration>> transfer = measure_transfer(disk_index, size_bytes);
-  std::vector<Task<std::optional<Duration>>> peer_transfers;
-  ShelfMask probed_shelves;
-  probed_shelves.set(disks_.get_disk(disk_index).address.shelf_index);
-  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
-    const size_t shelf_index = disks_.get_disk(index).address.shelf_index;
-    if (probed_shelves[shelf_index] || !disks_.get_disk(index).is_preferred()) continue;
-    probed_shelves.set(shelf_index);
-    peer_transfers.push_back(measure_transfer(index, size_bytes));
-  }
-  std::optional<Duration> peer_time;
-  for (const auto& peer_transfer : peer_transfers) {
-    const std::optional<Duration> time = co_await peer_transfer;
-    peer_time = std::max(peer_time, time);
-  }
+  const ShelfMask peer_shelves = start_peer_transfers(disk_index, size_bytes);
   const std::optional<Duration> time = co_await transfer;
+  // A peer may have become slow, and cannot be left out until this disk has recovered. So the probe
+  // does not wait for it: a running transfer counts with its time so far.
+  std::optional<Duration> peer_time;
+  for (size_t shelf_index = 0; shelf_index < kMaxShelfCount; ++shelf_index) {
+    if (!peer_shelves[shelf_index]) continue;
+    const PeerTransfer& peer = peer_transfers_[shelf_index];
+    const std::optional<Duration> elapsed = environment_.runtime.get_time() - peer.start_time;
+    peer_time = std::max(peer_time, peer.task.is_running() ? elapsed : peer.time);
+  }
   changed_.notify_all();
 
   const bool is_success =
@@ -112,6 +131,8 @@ Task<> SlowDiskProber::probe_disk(size_t disk_index) {
 Task<std::optional<Duration>> SlowDiskProber::measure_transfer(size_t disk_index,
                                                                uint64_t size_bytes) {
   Disk& disk = disks_.get_disk(disk_index);
+  // A sync raises the write generation, which is the only evidence that a disk was rolled back.
+  if (disk.needs_rebuild()) co_return std::nullopt;
   const TimePoint start_time = environment_.runtime.get_time();
   const uint64_t extent_size = table_.get_geometry().rows_per_extent * kBlockSize;
   const Bytes data(std::min({size_bytes, extent_size, uint64_t{kMaxDiskTransferSize}}),
@@ -124,7 +145,9 @@ Task<std::optional<Duration>> SlowDiskProber::measure_transfer(size_t disk_index
   for (const uint16_t extent : extents)
     writes.push_back(write_to_disk(disk, extent * extent_size, data));
   bool is_success = co_await await_successes(std::move(writes));
-  if (!is_success || !(disk.is_usable() || disk.is_slow())) co_return std::nullopt;
+  if (!is_success || disk.needs_rebuild() || !(disk.is_usable() || disk.is_slow())) {
+    co_return std::nullopt;
+  }
   const Status status = co_await sync_disk(disk);
   if (!status) co_return std::nullopt;
   std::vector<Task<Status>> reads;

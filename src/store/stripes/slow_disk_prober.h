@@ -33,8 +33,18 @@ class SlowDiskProber {
     Task<> probe;
   };
 
+  // The last transfer that a probe was compared with. It can outlast that probe.
+  struct PeerTransfer {
+    TimePoint start_time;
+    std::optional<Duration> time;  // The result of measure_transfer(), once task has ended.
+    Task<> task;
+  };
+
   Task<> run_probes();
   void start_episode(History& history) const;
+  // Returns the other shelves with a preferred disk. Each of them then has a running transfer.
+  ShelfMask start_peer_transfers(size_t disk_index, uint64_t size_bytes);
+  Task<> run_peer_transfer(PeerTransfer& peer, size_t disk_index, uint64_t size_bytes);
   Task<> probe_disk(size_t disk_index);
   // Returns nullopt if an operation fails.
   Task<std::optional<Duration>> measure_transfer(size_t disk_index, uint64_t size_bytes);
@@ -44,6 +54,7 @@ class SlowDiskProber {
   const SegmentTable& table_;
   Callback<> on_recovery_;
   Condition changed_;
+  std::array<PeerTransfer, kMaxShelfCount> peer_transfers_;
   std::array<History, kMaxDiskCount> histories_;
   Task<> task_;
 };

@@ -70,7 +70,7 @@ def check_case():
                 )
             time.sleep(0.5)
         return (
-            pool["unprotected_bytes"] > 0,
+            bool(pool["unprotected_bytes"]),
             f"writes continue, unprotected_bytes is {pool['unprotected_bytes']}",
         )
 

@@ -49,7 +49,7 @@ def check_case():
         for index in random.Random(1).choices(range(written_mib * 16), k=3000):
             write_bytes(gateway.handle, os.urandom(MIB // 16), index * MIB // 16)
         cluster.wait_for_checkpoint()
-        size_bytes = cluster.get_pool()["unprotected_bytes"]
+        size_bytes = cluster.get_pool()["unprotected_bytes"] or 0
         return size_bytes > 0, f"{size_bytes / MIB:.1f} MiB have no parity"
 
 

@@ -27,11 +27,11 @@ const RULES = [
         "the pair link is down",
       pool.takeover_obstacle,
     ])],
-  ["critical", "Data lost", ({ pools }) => pools.map((pool) => pool.lost_bytes > 0 &&
+  ["critical", "Data lost", ({ pools }) => pools.map((pool) => !!pool.lost_bytes &&
     `${pool.name} has ${formatSize(pool.lost_bytes)} that cannot be read`)],
   ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>
-    pool.lost_row_count > 0 && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
-  ["critical", "Data unprotected", ({ pools }) => pools.map((pool) => pool.unprotected_bytes > 0 &&
+    !!pool.lost_row_count && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
+  ["critical", "Data unprotected", ({ pools }) => pools.map((pool) => !!pool.unprotected_bytes &&
     `${pool.name} has ${formatSize(pool.unprotected_bytes)} without parity`)],
   ["warning", "Owner unreachable", ({ pools }) => pools.map((pool) =>
     pool.owner_unreachable && `${pool.current_owner} is running, but does not answer the manager`)],
@@ -41,7 +41,7 @@ const RULES = [
   ["warning", "Shelf degraded", ({ shelves }) => shelves.map((shelf) =>
     ["down", "slow", "repairing"].includes(shelf.state) && `${shelf.name} is ${shelf.state}`)],
   ["warning", "Disk failed", ({ pools }) => pools.map((pool) =>
-    pool.failed_disk_count > 0 &&
+    !!pool.failed_disk_count &&
     `${pool.name} has ${pool.failed_disk_count} of its disks out of service`)],
   ["warning", "Disk slow", ({ pools }) => pools.flatMap((pool) =>
     pool.slow_disks.map((disk) => `${disk} is much slower than the other disks`))],
@@ -54,7 +54,7 @@ const RULES = [
   ["warning", "Full", ({ pools }) => pools.map((pool) => pool.full &&
     `${pool.name} refuses writes that need additional space`)],
   ["warning", "Reduced redundancy", ({ pools }) => pools.map((pool) =>
-    pool.degraded_bytes > 0 && `${pool.name} has ${formatSize(pool.degraded_bytes)} to rebuild`)],
+    !!pool.degraded_bytes && `${pool.name} has ${formatSize(pool.degraded_bytes)} to rebuild`)],
   ["warning", "Nearly full", ({ pools }) => pools.map((pool) => pool.nearly_full &&
     `${pool.name} is ` +
     `${formatPercent((pool.used_bytes + pool.reserved_bytes) / pool.capacity_bytes)} full`)],

@@ -17,7 +17,7 @@ function renderRedundancy(pool) {
     return createElement("span", {}, renderGauge(fraction, false),
       `${pool.rebuild ? "rebuilding" : "scrubbing"}, ${formatPercent(fraction)}`);
   }
-  const isReduced = pool.degraded_bytes > 0 || pool.failed_disk_count > 0;
+  const isReduced = !!pool.degraded_bytes || !!pool.failed_disk_count;
   return isReduced ? renderBadge("warning", "reduced") : renderBadge("ok", "full");
 }
 

@@ -67,6 +67,18 @@ TEST_F(DeviceTest, UnequalDisksHoldTheCapacityOfTheirSum) {
   expect_consistent_store();
 }
 
+TEST_F(DeviceTest, RaisedCapacityIsOfferedAsFarAsItHasTheParityReserve) {
+  uint64_t& capacity_bytes = cluster_.pairs[0].pools[0].capacity_bytes;
+  capacity_bytes = kGiB;
+  const uint64_t initial_bytes = store_->get_usage().max_capacity_bytes;
+  double_two_disks_per_shelf();
+  capacity_bytes = store_->get_usage().max_capacity_bytes;
+  EXPECT_GT(capacity_bytes, initial_bytes);
+  EXPECT_FALSE(get_status().lacks_parity_reserve());
+  capacity_bytes += kBlockSize;
+  EXPECT_TRUE(get_status().lacks_parity_reserve());
+}
+
 TEST_F(DeviceTest, DisksStayEqualForAnEarlierRelease) {
   feature_level_ = get_required_level(Feature::kUnequalDisks) - 1;
   reopen_store();
@@ -129,6 +141,28 @@ TEST_F(DeviceTest, NoSpareHidesADiskThatDataDependsOn) {
   bed_.run_for(std::chrono::seconds(1));
   EXPECT_THAT(get_spares(), testing::IsEmpty());
   expect_consistent_store();
+}
+
+class OversizedDevicePoolTest : public LogStoreFixture {
+ protected:
+  OversizedDevicePoolTest()
+      : LogStoreFixture({.name = "pool", .capacity_bytes = kGiB, .data_disk_size_bytes = 32 * kMiB},
+                        /*seed=*/1) {
+    for (ShelfConfig& shelf : cluster_.pairs[0].shelves) shelf.device_patterns = {"*"};
+    reopen_store();
+  }
+};
+
+TEST_F(OversizedDevicePoolTest, FullNewPoolKeepsParityWithAShelfDown) {
+  const uint64_t capacity_bytes = store_->get_usage().max_capacity_bytes;
+  const BlockRange range{1, 0, (get_allocation_limit(capacity_bytes) / kBlockSize) - kBatchBlocks};
+  write_blocks(list_blocks(range));
+  disks_.set_shelf_available(1, false);
+  reopen_store();
+  EXPECT_EQ(store_->get_usage().max_capacity_bytes, capacity_bytes);
+  overwrite_randomly(range, 100, 4 * kBatchBlocks);
+  EXPECT_EQ(store_->get_disk_manager().get_redundancy_status().unprotected_bytes(), 0);
+  expect_model_contents();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "config/topology.h"
+#include "protocol/disk_health.h"
 #include "protocol/disks.pb.h"
 #include "unit/store/log/log_store_fixture.h"
 
@@ -161,6 +162,48 @@ TEST_F(ShelfChangeTest, FullPoolDrainsAShelfThatItsCapacityDoesNotNeed) {
   overwrite_randomly(range_, 20);
   expect_consistent_store();
   EXPECT_EQ(get_status().committed_used_shelf_mask(), 0b110111);
+}
+
+TEST_F(ShelfChangeTest, SmallerDisksStayInServiceUntilTheirDrainHasEnded) {
+  const uint64_t small_size = get_status().disks(0).size_bytes();
+  for (int count = 0; count < 3; ++count) {
+    const size_t shelf_index = install_shelf();
+    for (const DiskAddress disk : disks_.list_shelf_disks(shelf_index)) {
+      disks_.resize_disk(disk, 2 * small_size);
+    }
+    ASSERT_TRUE(get_manager().add_shelf(shelf_index));
+  }
+  finish_background_work();
+  for (size_t shelf_index = 0; shelf_index < kQuorumShelfCount; ++shelf_index) {
+    ASSERT_TRUE(get_manager().retire_shelf(shelf_index));
+  }
+  commit_changes({});
+  reopen_store();
+  const proto::RedundancyStatus status = get_status();
+  ASSERT_GT(status.restriping_bytes(), 0);
+  EXPECT_EQ(store_->get_usage().degraded_bytes, 0);
+  for (const proto::DataDiskStatus& disk : status.disks()) {
+    EXPECT_EQ(disk.health(), proto::DISK_HEALTH_ONLINE);
+    EXPECT_LE(disk.required_size_bytes(), small_size);
+  }
+  ASSERT_TRUE(get_manager().add_shelf(0));  // Cancels its drain.
+  ASSERT_TRUE(get_manager().retire_shelf(0));
+  expect_consistent_store();
+  EXPECT_GT(get_status().disks(0).required_size_bytes(), small_size);
+}
+
+TEST_F(ShelfChangeTest, RetiredQuorumShelfCountsAsDegradedWhileItHasNoVote) {
+  add_shelves(1);
+  ASSERT_TRUE(get_manager().retire_shelf(0));
+  finish_background_work();
+  const auto get_degraded_bytes = [this](size_t absent_index) {
+    proto::RedundancyStatus status = get_status();
+    return add_pending_repairs(status, 0, kPoolCapacity,
+                               [absent_index](size_t index) { return index != absent_index; });
+  };
+  ASSERT_EQ(get_status().committed_used_shelf_mask(), 0b1110);
+  EXPECT_EQ(get_degraded_bytes(0), kPoolCapacity);
+  EXPECT_EQ(get_degraded_bytes(4), 0);
 }
 
 TEST_F(ShelfChangeTest, RetirementIsRefusedWhileAnotherShelfIsDown) {

@@ -102,6 +102,29 @@ TEST_F(VerySlowShelfTest, IsReadmittedWhenAnotherShelfFails) {
   expect_all_blocks_readable();
 }
 
+TEST_F(VerySlowShelfTest, ProbesDoNotWriteAnExcludedDiskThatHidesAnOriginal) {
+  run_wide_checkpoints(1);
+  ASSERT_EQ(get_disk_status({0, 0}).health(), proto::DISK_HEALTH_STALLED);
+  disks_.get_options().added_latencies.clear();
+  bed_.run_for(std::chrono::seconds(1));
+  const std::vector<DiskAddress> hidden_disks{{0, 0}, {0, 1}, {1, 0}};
+  for (const DiskAddress disk : hidden_disks) disks_.set_disk_available(disk, false);
+  for (const DiskAddress disk : hidden_disks) disks_.hide_original_disk(disk);
+  bed_.run_for(std::chrono::seconds(30));
+  ASSERT_EQ(get_disk_status({0, 0}).health(), proto::DISK_HEALTH_MISSING);
+  EXPECT_THAT(disks_.get_disk_image({0, 0}), testing::IsEmpty());
+}
+
+TEST_F(SlowDiskTest, RecoveryDoesNotWaitForAnotherSlowShelf) {
+  set_shelf_latency(0, kSlowDiskLatency);
+  ASSERT_THAT(run_checkpoints(300), testing::SizeIs(2));
+  disks_.get_options().added_latencies.clear();
+  set_shelf_latency(2, std::chrono::seconds(2));
+  bed_.run_for(std::chrono::seconds(10));
+  EXPECT_FALSE(get_disk_status({0, 0}).is_slow());
+  EXPECT_FALSE(get_disk_status({0, 1}).is_slow());
+}
+
 TEST_F(SlowDiskTest, IdlePoolReportsOnlyADiskThatStaysMuchSlower) {
   constexpr Duration kLatency = std::chrono::milliseconds(100);
   constexpr Duration kSurveyTime = std::chrono::seconds(30);
