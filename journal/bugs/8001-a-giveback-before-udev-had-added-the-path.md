@@ -15,3 +15,4 @@ If a session's first command to a LUN is INQUIRY, the probe now ends 5 s after t
 **Open.** The probe of a move's destination keeps the 500 ms. No test has shown a failure there.
 
 **Tests.** `AHandoverWaitsAsLongAsUdevMayDelayTheScannedPath` and `TheRetriesOfASlowScanAreNoChecks`. The guest's test now also waits for the guest's second path before it waits for the giveback.
+With both fixes it passed 30 runs on a loaded machine, and 2 of 2 with the slow guest.
