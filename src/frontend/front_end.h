@@ -40,8 +40,10 @@ struct HostPath {
   // The same with a longer timeout or none, which applies only if one of the host's paths
   // is_checked.
   bool awaits_path_checks = false;
-  bool is_checked = false;  // The host's multipath software checks it regularly.
-  bool is_silent = false;   // It is open, but does not count, because the host is not heard on it.
+  // The host's multipath software checks it regularly. For NVMe, the host has connected every
+  // subsystem of its volumes.
+  bool is_checked = false;
+  bool is_silent = false;  // It is open, but does not count, because the host is not heard on it.
 
   bool operator==(const HostPath&) const = default;
 };

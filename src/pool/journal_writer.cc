@@ -45,7 +45,8 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
   const proto::AccessCommand& access = host_command.access();
   const proto::HostRecord& host =
       access.has_put_host() ? access.put_host() : access.map_volume().host();
-  const auto& moved_access = host_command.move().put_image().item().access();
+  const proto::MoveImage& image = host_command.move().put_image();
+  const auto& moved_access = image.item().access();
   const std::initializer_list<CommandPart> parts = {
       {host.has_aliases(), Feature::kHostAttributes, "overlapping credentials"},
       {!host.iqns().empty(), Feature::kHostAttributes, "a host's IQNs"},
@@ -65,6 +66,8 @@ Status check_command_level(const proto::JournalCommand& command, FeatureLevel le
       {needs_standby_mappings(host_command.move()), Feature::kStandbyMappings, "standby mappings"},
       {host_command.move().has_update_standby_mappings(), Feature::kStandbyUpdates,
        "updates of standby mappings"},
+      {image.extends_access() && !image.item().catalog_entry().empty(), Feature::kPagedDeletions,
+       "the mappings of this deleted volume"},
       {command.has_applied_comparison(), Feature::kRetryRecords, "applied comparisons"},
       {command.has_delivered_replies(), Feature::kRetryRecords, "delivered replies"},
       {access.confirm_partner_path().boot_id() != 0, Feature::kStrictFences,

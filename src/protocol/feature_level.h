@@ -79,6 +79,7 @@ enum class Feature : uint8_t {
   kStandbyMappings = 5,  // Moves under NVMe and iSCSI hosts.
   kStandbyUpdates = 6,
   kComparisonHolds = 6,
+  kPagedDeletions = 6,
 };
 
 constexpr FeatureLevel get_required_level(Feature feature) { return std::to_underlying(feature); }

@@ -443,7 +443,11 @@ void Association::handle_view_change() {
     close("it must reconnect, because its volumes outnumber the MNAN that it has read");
     return;
   }
-  if (std::exchange(volumes_, host->volumes) != host->volumes) update_moved_volumes();
+  if (std::exchange(volumes_, host->volumes) != host->volumes) {
+    update_moved_volumes();
+    required_subsystems_.clear();
+    for (const auto& [volume_id, volume] : *volumes_) required_subsystems_.insert(volume.subsystem);
+  }
   std::vector<CredentialId> credential_ids = list_valid_credentials(host->record);
   if (credential_ids == credential_ids_) return;
   credential_ids_ = std::move(credential_ids);

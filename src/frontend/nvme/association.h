@@ -133,6 +133,10 @@ class Association {
   [[nodiscard]] std::string get_subsystem_nqn() const {
     return format_subsystem_nqn(get_subsystem_name());
   }
+  // Those of all volumes of the host in this pool. nullopt stands for the pool's own.
+  [[nodiscard]] const std::set<std::optional<SubsystemName>>& get_required_subsystems() const {
+    return required_subsystems_;
+  }
   // See FrontEnd::find_standby_machine().
   void remove_usable_volumes(std::set<VolumeId>& volume_ids) const;
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
@@ -182,7 +186,8 @@ class Association {
   std::map<uint16_t, Queue*> io_queues_;   // By queue ID.
   std::set<uint16_t> tracking_queue_ids_;  // See QueueConnection::track_request().
   WriteHistory write_history_;
-  SharedMappedVolumes volumes_;  // The source of moved_volume_ids_.
+  SharedMappedVolumes volumes_;  // The source of the next two.
+  std::set<std::optional<SubsystemName>> required_subsystems_;
   std::shared_ptr<const VolumeIdsByNamespace> moved_volume_ids_;  // Null if there are none.
   std::unique_ptr<PoolSession> session_;
   std::unique_ptr<Timer> redirection_timer_;

@@ -93,18 +93,14 @@ bool AssociationTable::has_live_path(CredentialId credential_id) const {
   return std::ranges::any_of(list_associations(credential_id), &Association::is_live_path);
 }
 
-bool AssociationTable::lacks_subsystem(const HostIdentity& host) const {
-  const HostView* view = subsystem_.hosts ? subsystem_.hosts->find_host(host.nqn) : nullptr;
-  if (view == nullptr) return false;
+bool AssociationTable::lacks_subsystem(const Association& path) const {
   std::set<std::optional<SubsystemName>> live_names;
-  for (const Association* association : list_associations(host.credential_id)) {
+  for (const Association* association : list_associations(path.get_path().credential_id)) {
     if (!association->is_live_path()) continue;
     live_names.insert(association->get_subsystem_name());
     if (association->get_subsystem_name() == subsystem_.get_name()) live_names.insert(std::nullopt);
   }
-  return std::ranges::any_of(*view->volumes, [&live_names](const auto& entry) {
-    return !live_names.contains(entry.second.subsystem);
-  });
+  return !std::ranges::includes(live_names, path.get_required_subsystems());
 }
 
 std::optional<StockMachine> AssociationTable::find_standby_machine(

@@ -24,7 +24,7 @@ class AssociationTable {
   Association* find_association(const std::string& subsystem_nqn, uint16_t controller_id);
   [[nodiscard]] bool has_live_path(CredentialId credential_id) const;
   // True if the host has a volume in a subsystem to which it has no live path.
-  [[nodiscard]] bool lacks_subsystem(const HostIdentity& host) const;
+  [[nodiscard]] bool lacks_subsystem(const Association& path) const;
   // See FrontEnd.
   [[nodiscard]] std::optional<StockMachine> find_standby_machine(
       CredentialId credential_id, std::set<VolumeId> volume_ids) const;

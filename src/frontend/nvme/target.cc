@@ -161,9 +161,12 @@ std::vector<HostPath> Target::list_paths() const {
   for (const auto& [id, association] : associations_.get_associations()) {
     if (!association.get_host()) continue;
     if (association.is_live_path()) {
-      paths.emplace_back(association.get_path()).is_probing =
-          association.is_connecting() ||
-          (association.is_recent() && associations_.lacks_subsystem(*association.get_host()));
+      HostPath& path = paths.emplace_back(association.get_path());
+      const bool lacks_subsystem = associations_.lacks_subsystem(association);
+      path.is_probing = association.is_connecting() || (association.is_recent() && lacks_subsystem);
+      // Without a timeout, a path is incomplete only if the one to the other controller is not.
+      path.awaits_path_checks = lacks_subsystem;
+      path.is_checked = !lacks_subsystem;
     } else if (association.has_missed_keep_alive(Duration::zero())) {
       paths.emplace_back(association.get_path()).is_silent = true;
     }

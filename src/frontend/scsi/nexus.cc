@@ -153,11 +153,8 @@ void Nexus::update_probe(LogicalUnit& unit, const CommandType& type) {
   const Clock& clock = port_.get_options().clock;
   if (!std::exchange(unit.is_addressed, true)) {
     ++addressed_unit_count_;
-    if (unit.volume.is_standby()) {
-      unit.probe.start(clock.get_time(), /*is_for_move=*/true);
-    } else if (type.execute == answer_inquiry) {
-      unit.probe.expect_scan();
-    }
+    if (unit.volume.is_standby()) unit.probe.start(clock.get_time(), /*is_for_move=*/true);
+    if (type.execute == answer_inquiry) unit.probe.expect_scan();
   }
   if (type.execute == read_capacity) unit.probe.record_scan(clock.get_time());
   // A check fails during a transition, and Linux's kernel then polls with the same command.

@@ -55,6 +55,21 @@ std::optional<std::string> find_path_state(const std::string& subsystem_nqn,
   return state;
 }
 
+// Linux skips a path that is reconnecting, but selects it by its last ANA state during its
+// deletion, which waits for the attempt to end. The namespace's I/O would stall until then.
+bool would_deletion_stall_io(const std::filesystem::path& controller_directory) {
+  if (read_trimmed_text(controller_directory / "state") == "live") return false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(controller_directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("nvme") &&
+        read_trimmed_text(entry->path() / "ana_state").ends_with("optimized")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::string describe_tls(const Status& tls_status) {
   return tls_status ? "with TLS" : fmt::format("without TLS ({})", tls_status.error().message);
 }
@@ -140,8 +155,9 @@ std::set<std::string> list_connected_subsystems(const Address& portal) {
 
 Status disconnect_nvme_path(const std::string& subsystem_nqn, const Address& portal) {
   for (const auto& [nqn, directory] : list_controllers(portal)) {
+    if (nqn != subsystem_nqn || would_deletion_stall_io(directory)) continue;
     const std::filesystem::path path = directory / "delete_controller";
-    if (nqn == subsystem_nqn && !(std::ofstream(path) << "1" << std::flush)) {
+    if (!(std::ofstream(path) << "1" << std::flush)) {
       return make_errno_error("write", path.string());
     }
   }

@@ -31,7 +31,8 @@ Status connect_nvme_path(const NvmeIdentity& identity, const ClusterConfig& host
 
 // Returns the NQNs of the subsystems to which the driver has a path through portal.
 std::set<std::string> list_connected_subsystems(const Address& portal);
-// Blocks. The driver shuts the path's controller down in order, if it can reach it.
+// Blocks. The driver shuts the path's controller down in order, if it can reach it. Skips a
+// reconnecting path that the kernel still considers accessible, so call it again later.
 Status disconnect_nvme_path(const std::string& subsystem_nqn, const Address& portal);
 
 }  // namespace pairstore

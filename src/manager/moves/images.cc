@@ -33,30 +33,82 @@ void remove_compression(proto::MoveItem& item) {
   item.set_catalog_entry(volume.SerializeAsString());
 }
 
-// Moves the elements of the unbounded lists in item.access to commands that append them again.
-std::vector<proto::MoveCommand> extract_access_pages(proto::MoveItem& item) {
-  constexpr size_t kMaxPageSize = kMaxImageCommandSize / 2;  // The rest is for tags and lengths.
-  std::vector<proto::MoveCommand> pages;
-  size_t page_size = 0;
-  const auto extract_list = [&](auto get_list) {
-    for (auto& element : *std::invoke(get_list, item.mutable_access())) {
-      page_size += element.ByteSizeLong();
-      if (pages.empty() || page_size > kMaxPageSize) {
-        proto::MoveImage& page = *pages.emplace_back().mutable_put_image();
-        page.set_extends_access(true);
-        page.mutable_item()->set_id(item.id());
-        page_size = element.ByteSizeLong();
+// Moves the elements of repeated fields to pages, whose merge into the message restores them.
+template <typename Message>
+class ListPager {
+ public:
+  explicit ListPager(Message& message) : message_(message) {}
+
+  // get_list returns the repeated field of a Message.
+  void extract_list(auto get_list) {
+    for (auto& element : *get_list(message_)) {
+      size_t size = sizeof(element);
+      if constexpr (requires { element.ByteSizeLong(); }) size = element.ByteSizeLong();
+      page_size_ += size;
+      if (pages_.empty() || page_size_ > kMaxPageSize) {
+        pages_.emplace_back();
+        page_size_ = size;
       }
-      std::invoke(get_list, pages.back().mutable_put_image()->mutable_item()->mutable_access())
-          ->Add(std::move(element));
+      get_list(pages_.back())->Add(std::move(element));
     }
-    std::invoke(get_list, item.mutable_access())->Clear();
+    get_list(message_)->Clear();
+  }
+
+  // For the unbounded lists of the VolumeAccess that get_access returns.
+  void extract_access(auto get_access) {
+    extract_list([&](Message& message) { return get_access(message)->mutable_mappings(); });
+    extract_list([&](Message& message) { return get_access(message)->mutable_writers(); });
+    extract_list([&](Message& message) { return get_access(message)->mutable_fences(); });
+    extract_list([&](Message& message) { return get_access(message)->mutable_follower_scopes(); });
+    if (!get_access(message_)->has_persistent_reservation()) return;
+    extract_list([&](Message& message) {
+      return get_access(message)->mutable_persistent_reservation()->mutable_registrations();
+    });
+  }
+
+  [[nodiscard]] const std::vector<Message>& get_pages() const { return pages_; }
+
+ private:
+  // The rest is for tags and lengths.
+  static constexpr size_t kMaxPageSize = kMaxImageCommandSize / 2;
+
+  Message& message_;
+  std::vector<Message> pages_;
+  size_t page_size_ = 0;
+};
+
+// Moves the unbounded lists in item to commands that append them again.
+std::vector<proto::MoveCommand> extract_access_pages(proto::MoveItem& item, FeatureLevel level) {
+  using Volume = proto::PoolMetadata::Volume;
+  std::vector<proto::MoveCommand> commands;
+  const auto add_extension = [&]() -> proto::MoveItem& {
+    proto::MoveImage& image = *commands.emplace_back().mutable_put_image();
+    image.set_extends_access(true);
+    image.mutable_item()->set_id(item.id());
+    return *image.mutable_item();
   };
-  extract_list([](proto::VolumeAccess* access) { return access->mutable_mappings(); });
-  extract_list([](proto::VolumeAccess* access) { return access->mutable_writers(); });
-  extract_list([](proto::VolumeAccess* access) { return access->mutable_fences(); });
-  extract_list([](proto::VolumeAccess* access) { return access->mutable_follower_scopes(); });
-  return pages;
+  ListPager pager(*item.mutable_access());
+  pager.extract_access([](proto::VolumeAccess& access) { return &access; });
+  for (const proto::VolumeAccess& page : pager.get_pages())
+    *add_extension().mutable_access() = page;
+
+  // A deleted volume has its mappings in its catalog entry.
+  Volume volume;
+  if (!supports_feature(level, Feature::kPagedDeletions) ||
+      !volume.ParseFromString(item.catalog_entry()) || !volume.protection().has_deletion()) {
+    return commands;
+  }
+  const auto get_item = [](Volume& entry) {
+    return entry.mutable_protection()->mutable_deletion()->mutable_item();
+  };
+  ListPager entry_pager(volume);
+  entry_pager.extract_access([&](Volume& entry) { return get_item(entry)->mutable_access(); });
+  entry_pager.extract_list(
+      [&](Volume& entry) { return get_item(entry)->mutable_registration_ids(); });
+  item.set_catalog_entry(volume.SerializeAsString());
+  for (const Volume& page : entry_pager.get_pages())
+    add_extension().set_catalog_entry(page.SerializeAsString());
+  return commands;
 }
 
 Task<Status> execute_in_order(MoveEndpoint& endpoint, std::vector<proto::MoveCommand> commands) {
@@ -121,7 +173,8 @@ Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
   std::vector<proto::MoveCommand> commands;
   if (command.ByteSizeLong() > kMaxImageCommandSize &&
       supports_feature(context.destination_level, Feature::kPagedAccess)) {
-    commands = extract_access_pages(*command.mutable_put_image()->mutable_item());
+    commands = extract_access_pages(*command.mutable_put_image()->mutable_item(),
+                                    context.destination_level);
   }
   if (const size_t size = command.ByteSizeLong(); size > kMaxImageCommandSize) {
     co_return make_error(ErrorCode::kInvalidArgument,

@@ -571,7 +571,8 @@ void ExportTable::end_export(ExportHandle move, MoveExport::State state) {
   displace_tombstones();
 }
 
-// Keeps those of the last move, however many they are.
+// Keeps those of the last move, however many they are. From feature level 6, only later moves
+// count against a move's tombstones, so that one small move does not displace those of a large one.
 void ExportTable::displace_tombstones() {
   size_t tombstone_count = 0;
   size_t snapshot_count = 0;
@@ -579,13 +580,15 @@ void ExportTable::displace_tombstones() {
     tombstone_count += count_tombstones(move);
     if (!has_ended(move) || &move == &exports_.back()) continue;
     snapshot_count += move.added_source_ids_size();
-    if (snapshot_count <= kMaxTombstoneCount) continue;
+    const size_t exempt_count = catalog_.is_strict() ? move.added_source_ids_size() : 0;
+    if (snapshot_count - exempt_count <= kMaxTombstoneCount) continue;
     catalog_.set_moved(move.added_source_ids(), false);
     clear_added_ids(move);
   }
   while (tombstone_count > std::max(kMaxTombstoneCount, count_tombstones(exports_.back()))) {
     const auto oldest = std::ranges::find_if(exports_, has_ended);
     tombstone_count -= count_tombstones(*oldest);
+    if (catalog_.is_strict() && tombstone_count < kMaxTombstoneCount) break;
     catalog_.set_moved(oldest->source_ids(), false);
     catalog_.set_moved(oldest->added_source_ids(), false);
     exports_.erase(oldest);

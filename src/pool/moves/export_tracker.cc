@@ -25,6 +25,23 @@ void remove_lifted_fences(MoveItem& item) {
                fences.end());
 }
 
+// For a round that does not carry the volumes' VolumeProtection.
+Status check_no_labels(const ExportTable& exports, uint64_t move_id) {
+  const proto::MoveExport* move = exports.find_export(move_id);
+  if (move == nullptr) return {};
+  for (const std::string& name : move->volume_names()) {
+    const Volume* volume = exports.get_catalog().find_by_name(name);
+    if (volume == nullptr ||
+        (volume->protection().labels().empty() && volume->protection().host_groups().empty()))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "'{}' has labels or host groups, which this move would lose; upgrade the "
+                      "managers and both controllers of pool {}",
+                      name, move->destination().pool_name());
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<TimePoint> ExportTracker::find_end_of_write_delay(const HostRequest& request) const {
@@ -50,6 +67,9 @@ void ExportTracker::record_write(const HostRequest& request) {
 
 Status ExportTracker::check_command(const proto::Command& command) const {
   const proto::MoveCommand& move = command.move();
+  if (move.has_start_round() && !move.start_round().carries_protection()) {
+    if (Status status = check_no_labels(exports_, move.move_id()); !status) return status;
+  }
   if (move.has_begin_export() || move.has_start_round() || move.has_open_import()) {
     return check_mover_version(move);
   }

@@ -328,6 +328,7 @@ ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& im
     proto::VolumeAccess access = item.access();
     access.MergeFrom(image.item().access());
     set_item_access(move, access, item);
+    item.mutable_catalog_entry()->append(image.item().catalog_entry());
     return {};
   }
   if (const Status status = validate_item(catalog_, move, image.item()); !status) {

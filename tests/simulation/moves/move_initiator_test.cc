@@ -350,6 +350,40 @@ INSTANTIATE_TEST_SUITE_P(Protocols, MoveInitiatorTest,
                          testing::Values(HostProtocol::kIscsi, HostProtocol::kNvme),
                          [](const auto& test) { return format_protocol(test.param); });
 
+TEST(MovePathTest, SlowScanIsNoPathCheck) {
+  InitiatorCluster cluster(HostProtocol::kIscsi);
+  auto mover = cluster.drive_move(cluster.begin_move(0, 1, {"data"}));
+  cluster.world.run_for(5s);
+  cluster.host->connect_pool(cluster.pairs[1].get_pool());
+  auto& path = dynamic_cast<IscsiMultipathPath&>(*cluster.host->paths[2]);
+  const iscsi::CommandRequest read_capacity{.cdb = "25", .read_size = 8};
+  for (int count = 0; count < 10; ++count) {
+    cluster.world.run_for(4s);
+    cluster.world.run_task(path.execute_request(read_capacity));
+  }
+  ASSERT_TRUE(mover.is_running());
+  EXPECT_TRUE(cluster.world.run_task(std::move(mover)));
+}
+
+TEST(MovePathTest, PathWithoutTheMovedSubsystemVetoesAHandover) {
+  InitiatorCluster cluster(HostProtocol::kNvme);
+  const PoolLocator destination = cluster.pairs[1].get_pool();
+  cluster.host->connect_pool(destination);
+  cluster.host->paths[3]->delay_write({});  // It never connects again.
+  ASSERT_TRUE(cluster.world.run_task(cluster.drive_move(cluster.begin_move(0, 1, {"data"}))));
+  proto::HostRecord record = cluster.last_host_record;
+  record.set_name("alpha-own-subsystem");  // Only names the simulated machine.
+  const MultipathHost own_subsystem(cluster.world, HostProtocol::kNvme, record, destination);
+  const auto get_veto = [&cluster] {
+    return cluster.pairs[1].get_owner().get_status().handover_veto();
+  };
+  cluster.world.run_for(60s);
+  EXPECT_THAT(get_veto(), testing::HasSubstr("still probing"));
+  cluster.host->connect_pool(destination);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(get_veto(), "");
+}
+
 // All simulated machines have one address, so only its NVMe Host Identifier distinguishes a clone.
 class MoveCloneTest : public testing::Test, protected InitiatorCluster {
  protected:

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
+#include "protocol/move_rules.h"
 #include "runtime/condition.h"
 #include "simulation/moves/move_cluster.h"
 #include "simulation/protection/protection_commands.h"
@@ -173,6 +174,48 @@ TEST_F(ProtectedMoveTest, DeletedVolumeMovesWithItsGroupAndKeepsItsExpiry) {
   ASSERT_TRUE(execute_command(1, make_undeletion(uuid, "data")));
   EXPECT_TRUE(read_contents(1, "data") == contents_);
   EXPECT_EQ(list_volumes(1, "/groups/db").volumes_size(), 2);
+}
+
+TEST_F(ProtectedMoveTest, DeletedVolumeMovesWithMoreMappingsThanFitInOneCommand) {
+  constexpr int kHostCount = 400;
+  for (int index = 1; index <= kHostCount; ++index) {
+    proto::Command command;
+    command.mutable_access()->set_volume_name("data");
+    proto::HostRecord& host = *command.mutable_access()->mutable_map_volume()->mutable_host();
+    host.set_name(fmt::format("host{:059}", index));
+    host.set_version(1);
+    host.set_registration_id(index);
+    host.set_credential_id(1000 + index);
+    ASSERT_TRUE(execute_command(0, command));
+    proto::Command registration;
+    *registration.mutable_access()->mutable_put_host() = host;
+    ASSERT_TRUE(execute_command(1, registration));
+  }
+  const std::string uuid = list_volumes(0, "data").volumes(0).identity().uuid();
+  ASSERT_TRUE(execute_command(0, make_deletion("data")));
+
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {make_transit_name(uuid), "log"})));
+  ASSERT_TRUE(execute_command(1, make_undeletion(uuid, "data")));
+  EXPECT_EQ(list_volumes(1, "data").volumes(0).access().mappings_size(), kHostCount);
+}
+
+TEST_F(ProtectedMoveTest, RoundThatWouldLoseLabelsIsRefused) {
+  add_volume("labelled");
+  proto::Command command;
+  auto& annotation = *command.mutable_protection()->mutable_annotate_volume();
+  annotation.set_name("labelled");
+  proto::Label& label = *annotation.add_labels();
+  label.set_key("backup");
+  label.set_value("nightly");
+  ASSERT_TRUE(execute_command(0, command));
+  proto::MoveCommand& round = *command.mutable_move();
+  round.set_move_id(begin_move(0, 1, {"labelled"}).id);
+  round.set_round(1);
+  round.set_protocol_version(kMoveProtocolVersion);
+  round.mutable_start_round();
+  const Status status = execute_command(0, command);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, testing::HasSubstr("has labels"));
 }
 
 TEST_F(ProtectedMoveTest, MemberThatIsDeletedDuringTheMoveKeepsItsGroup) {

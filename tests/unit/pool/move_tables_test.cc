@@ -73,6 +73,31 @@ TEST_F(MoveTablesTest, OnlyTheOldestFinishedTombstonesAreDisplaced) {
   EXPECT_EQ(get_code(catalog_.check_read_range(ids[2], 0, kSectorSize)), ErrorCode::kMoved);
 }
 
+TEST_F(MoveTablesTest, OnlyLaterMovesDisplaceTombstones) {
+  constexpr int kItemsPerMove = 2500;
+  catalog_.begin_strict_rules();
+  std::vector<VolumeId> ids;
+  proto::Command::SnapshotSet snapshot;
+  snapshot.add_volume_names("data");
+  for (uint64_t move_id = 1; move_id <= 8; ++move_id) {
+    // At most 15,000 further items have left the pool.
+    EXPECT_TRUE(ids.empty() ||
+                get_code(catalog_.check_read_range(ids[0], 0, kSectorSize)) == ErrorCode::kMoved)
+        << move_id;
+    ids.push_back(create_volume());
+    for (int index = 1; index < kItemsPerMove; ++index) {
+      snapshot.set_name(std::to_string(index));
+      ASSERT_TRUE(catalog_.create_snapshot(snapshot));
+    }
+    ASSERT_EQ(begin_export(move_id), ErrorCode::kOk);
+    ASSERT_EQ(commit_export(), ErrorCode::kOk);
+    command_.mutable_finish_export();
+    ASSERT_TRUE(exports_.apply_command(command_));
+  }
+  EXPECT_EQ(get_code(catalog_.check_read_range(ids[0], 0, kSectorSize)), ErrorCode::kNotFound);
+  EXPECT_EQ(get_code(catalog_.check_read_range(ids[1], 0, kSectorSize)), ErrorCode::kMoved);
+}
+
 TEST_F(MoveTablesTest, PagedCommitNeedsExactlyTheCurrentItemsAndDoesNotListThem) {
 #ifdef PAIRSTORE_TEST_HOOKS
   get_test_hooks().probe_counts.clear();
