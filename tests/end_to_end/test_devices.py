@@ -279,7 +279,7 @@ def test_shelf_uses_the_recorded_device_despite_a_higher_number(devices, start_g
     devices.connect_device(spare_path)
     cluster.run_dev("start", SHELF)
     wait_for_repair(cluster)
-    assert devices.find_device() == path
+    wait_until(lambda: devices.find_device() == path, "the recorded device is used")
     verify_without_shelf(cluster, handle)
 
 
