@@ -1965,6 +1965,9 @@ components:
         lag_seconds: {type: number}
         late: {type: boolean}
         promoted_point: {oneOf: [{type: string}, {enum: [null]}], description: The recovery point of the last promotion here. Null if that has cancelled a reversal.}
+        ended_reservations:
+          oneOf: [{type: array, items: {type: string}}, {enum: [null]}]
+          description: Only in the response to a promotion. The volumes whose reservations it has ended for lack of space. Null for a repeated request.
         diverged:
           oneOf: [{type: object}, {enum: [null]}]
           description: The writes that the last reversal has undone, while their snapshot exists.

@@ -11,6 +11,7 @@
 #include "manager/catalog/wall_clock.h"
 #include "manager/host_replicas.h"
 #include "protocol/host_rules.h"
+#include "protocol/host_space.h"
 
 namespace pairstore {
 namespace {
@@ -42,6 +43,27 @@ Status check_host_count(const HostSnapshot& hosts, const std::string& name) {
                     kMaxHostCount);
 }
 
+// Every pool stores all records, so the smallest pool limits them.
+Status check_host_space(Catalog& catalog, const HostSnapshot& hosts,
+                        const proto::HostRecord& host) {
+  const uint64_t old_size = estimate_host_record_size(hosts.get_host(host.name()));
+  const uint64_t new_size = estimate_host_record_size(host);
+  if (new_size <= old_size) return {};
+  uint64_t total_bytes = new_size - old_size;
+  for (const proto::HostRecord& record : hosts.list_hosts()) {
+    total_bytes += estimate_host_record_size(record);
+  }
+  if (total_bytes <= kMinHostRecordsLimit) return {};
+  const Result<Membership> membership = catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  for (const PoolLocator& locator : membership->list_member_pools()) {
+    const PoolConfig& pool = locator.get_pool();
+    Status status = check_host_records_size(pool.name, pool.capacity_bytes, total_bytes);
+    if (!status) return status;
+  }
+  return {};
+}
+
 // True if host differs from previous at most by the end of an overlap.
 bool is_overlap_end(proto::HostRecord previous, proto::HostRecord host) {
   end_credential_overlap(previous);
@@ -50,7 +72,8 @@ bool is_overlap_end(proto::HostRecord previous, proto::HostRecord host) {
 }
 
 // Returns the next version of the host name.
-Result<proto::HostRecord> apply_update(const HostSnapshot& hosts, const std::string& name,
+Result<proto::HostRecord> apply_update(Catalog& catalog, const HostSnapshot& hosts,
+                                       const std::string& name,
                                        const HostRegistry::Update& update) {
   proto::HostRecord host = hosts.get_host(name);
   host.set_name(name);
@@ -66,6 +89,7 @@ Result<proto::HostRecord> apply_update(const HostSnapshot& hosts, const std::str
   host.set_version(has_only_ended_overlap ? previous.version() + 1
                                           : std::max<uint64_t>(previous.version() + 2,
                                                                absl::ToUnixMicros(absl::Now())));
+  if (status = check_host_space(catalog, hosts, host); !status) return forward_error(status);
   return host;
 }
 
@@ -393,7 +417,7 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
   if (!effect) return forward_error(effect);
   if (proto::HostRecord earlier; !effect->empty() && earlier.ParseFromString(*effect))
     return earlier;
-  const Result<proto::HostRecord> host = apply_update(*hosts, name, update);
+  const Result<proto::HostRecord> host = apply_update(catalog_, *hosts, name, update);
   if (!host) return forward_error(host);
   const proto::HostRecord& previous = hosts->get_host(name);
   // A new version that keeps the credential would undo a revocation that just an offline pool has.
@@ -420,7 +444,7 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update_in_pool(
   const size_t candidate_count = has_host(*hosts, name) ? pools.size() : 1;
   const Result<PoolLock> lock = lock_first_pool(std::span(pools).first(candidate_count), timeout);
   hosts = lock ? cache_.read_snapshot() : forward_error(lock);
-  const auto host = hosts ? apply_update(*hosts, name, update) : forward_error(hosts);
+  const auto host = hosts ? apply_update(catalog_, *hosts, name, update) : forward_error(hosts);
   Status status = host ? Status() : forward_error(host);
   if (status) {
     proto::Command command;

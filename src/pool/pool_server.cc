@@ -40,6 +40,7 @@ PoolServer::PoolServer(Dependencies dependencies)
               .store = dependencies.store,
               .checkpointer = checkpointer_,
               .purger = purger_,
+              .logger = dependencies.logger.make_event_logger("space"),
               .on_lookup = [this] { scheduler_.schedule_retry(); }}),
       space_reporter_({.clock = dependencies.clock,
                        .pool = dependencies.pool.get_pool(),

@@ -94,6 +94,23 @@ def test_failover_and_failback(east, west):
     assert "was promoted at its recovery point" in west.run("events", "--type=replication").stdout
 
 
+def test_promotion_names_the_reservation_that_it_ends(east, west):
+    east.create_volume("data", "32M")
+    east.run("replication", "create", "records", "--volume", "data", "--to=west", "--every=1s")
+    wait_for_update(west, "records")
+    west.run("volume", "reserve", "data")
+    pool_name = west.run_json("volume", "show", "data")["pool"]
+    [pool] = [pool for pool in west.get_pools() if pool["name"] == pool_name]
+    west.run("volume", "create", "other", "--size", pool["capacity_bytes"] - (16 << 20),
+             "--reserve", "--beside", "data")
+
+    assert "ended the reservations of data" in west.run("replication", "promote", "records").stdout
+    assert not west.run_json("volume", "show", "data")["reserved"]
+    assert west.run_json("volume", "show", "other")["reserved"]
+    wait_until(lambda: "volume data has ended" in west.run("events", "--type=space").stdout,
+               "the event is recorded")
+
+
 def test_source_cannot_delete_the_history_of_the_destination(east, west):
     contents = start_replication(east, west)
     west.run("schedule", "create", "daily", "--volume", "data", "--every", "1d", "--keep", 7,

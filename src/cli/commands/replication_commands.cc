@@ -117,6 +117,16 @@ Status promote_replica(const ApiCaller& api, const ReplicationArguments& argumen
   return print_response(
       api.send_request("POST", arguments.get_path("/promote")), arguments.is_json,
       [](const Json& replication) {
+        const Json ended_names = replication.value("ended_reservations", Json::array());
+        if (ended_names.is_null()) {
+          fmt::print(
+              "a reservation may have ended for lack of space; see 'pairstore volume list'\n");
+        } else if (!ended_names.empty()) {
+          fmt::print(
+              "ended the reservations of {}, because pool {} lacks the space; free some, and run "
+              "'pairstore volume reserve NAME'\n",
+              join_names(ended_names), get_text_member(replication, "pool"));
+        }
         if (replication["promoted_point"].is_null()) {
           fmt::print(
               "cancelled the reversal; {} have the writes of this cluster, "

@@ -140,16 +140,61 @@ Status change_replicated_volumes(Manager& manager, const ApiRequest& request) {
   return change_replication(manager, request, *replication, command, names);
 }
 
-Status promote_replica(Manager& manager, const ApiRequest& request) {
+// Returns those of the named volumes of pool that are reserved.
+Result<std::vector<std::string>> select_reserved_volumes(Manager& manager, const PoolLocator& pool,
+                                                         std::span<const std::string> names,
+                                                         Duration timeout) {
+  std::vector<std::string> reserved_names;
+  for (const std::string& name : names) {
+    const Result<proto::QueryResult> family = manager.pools.query_family(pool, name, timeout);
+    if (!family) return forward_error(family);
+    for (const proto::VolumeInfo& volume : family->volumes()) {
+      if (volume.name() == name && volume.limits().is_reserved()) reserved_names.push_back(name);
+    }
+  }
+  return reserved_names;
+}
+
+// Returns the names of the volumes whose reservations the pool has ended.
+Result<std::vector<std::string>> execute_promotion(Manager& manager, const ApiRequest& request) {
   const auto replication =
       fetch_requested_replication(manager, request, ObjectReader(request.body));
   if (!replication) return forward_error(replication);
-  const Status status =
-      check_single_replica(manager, replication->state.membership().name(), request.timeout);
-  if (!status) return status;
+  const proto::ReplicationState& state = replication->state;
+  Status status = check_single_replica(manager, state.membership().name(), request.timeout);
+  if (!status) return forward_error(status);
+  auto names = select_reserved_volumes(
+      manager, replication->pool,
+      std::vector(state.volume_names().begin(), state.volume_names().end()), request.timeout);
+  if (!names) return names;
   ReplicationCommand command;
   command.mutable_promote();
-  return change_replication(manager, request, *replication, command);
+  status = change_replication(manager, request, *replication, command);
+  if (!status) return forward_error(status);
+  const auto kept_names =
+      select_reserved_volumes(manager, replication->pool, *names, request.timeout);
+  if (!kept_names) return forward_error(kept_names);
+  std::erase_if(*names, [&kept_names](const std::string& name) {
+    return std::ranges::count(*kept_names, name) > 0;
+  });
+  return names;
+}
+
+Result<ApiResponse> promote_replica(Manager& manager, const ApiRequest& request) {
+  const Result<bool> is_applied = is_request_applied(manager, request);
+  if (!is_applied) return forward_error(is_applied);
+  Json ended_names;  // Unknown to a repeated request.
+  if (!*is_applied) {
+    const Result<std::vector<std::string>> names = execute_promotion(manager, request);
+    if (!names) return forward_error(names);
+    ended_names = *names;
+  }
+  const auto replication =
+      fetch_replication(manager, request.parameters.at("name"), request.timeout);
+  if (!replication) return forward_error(replication);
+  Json description = describe_located_replication(*replication);
+  description["ended_reservations"] = ended_names;
+  return make_json_response(description);
 }
 
 // The sender is safe without this check. It keeps volumes in service that could not be reversed.
@@ -312,8 +357,7 @@ std::vector<Route> list_replication_routes() {
            change_replication_once<
                change_replicated_volumes<&ReplicationCommand::mutable_remove_volumes>>},
           {"POST", "/v1/replications/{name}/test", Role::kOperator, test_replica},
-          {"POST", "/v1/replications/{name}/promote", kAdministrator,
-           change_replication_once<promote_replica>},
+          {"POST", "/v1/replications/{name}/promote", kAdministrator, promote_replica},
           {"POST", "/v1/replications/{name}/reverse", kAdministrator,
            change_replication_once<reverse_replication>}};
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/host_buckets.h"
 #include "protocol/host_rules.h"
+#include "protocol/host_space.h"
 
 namespace pairstore {
 
@@ -37,12 +38,24 @@ Status HostTable::put_host(const proto::HostRecord& host) {
   pages_.invalidate_volume(indexes_by_name_.at(host.name()));
   bucket.digest ^= compute_host_digest(record) ^ compute_host_digest(host);
   records_by_credential_.erase(record.credential_id());
+  record_bytes_ += estimate_host_record_size(host) - estimate_host_record_size(record);
   record = host;
   ++change_count_;
   if (!is_host_deleted(record)) records_by_credential_[record.credential_id()] = &record;
   aliased_records_.erase(record.name());
   if (has_credential_aliases(record)) aliased_records_[record.name()] = &record;
   return {};
+}
+
+Status HostTable::check_space(const proto::HostRecord& host, const std::string& pool_name,
+                              uint64_t capacity_bytes) const {
+  const auto entry = records_.find(host.name());
+  if (entry != records_.end() && entry->second.version() >= host.version()) return {};
+  const uint64_t old_size = entry == records_.end() ? 0 : estimate_host_record_size(entry->second);
+  const uint64_t new_size = estimate_host_record_size(host);
+  // The record of a deleted host keeps a delayed older one out.
+  if (new_size <= old_size || is_host_deleted(host)) return {};
+  return check_host_records_size(pool_name, capacity_bytes, record_bytes_ + new_size - old_size);
 }
 
 SharedPageList HostTable::list_pages() {

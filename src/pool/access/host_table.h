@@ -39,6 +39,9 @@ class HostTable {
   // result.equal_host_buckets.
   [[nodiscard]] std::vector<std::reference_wrapper<const proto::HostRecord>> select_records(
       const proto::Query& query, proto::QueryResult& result) const;
+  // Fails if put_host() would enlarge the records beyond their limit. See host_space.h.
+  [[nodiscard]] Status check_space(const proto::HostRecord& host, const std::string& pool_name,
+                                   uint64_t capacity_bytes) const;
   // Changes whenever a record does.
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
   // Encodes the records for a checkpoint. See VolumePages.
@@ -59,6 +62,7 @@ class HostTable {
   absl::flat_hash_map<std::string, uint32_t> indexes_by_name_;
   VolumePages pages_;
   uint64_t change_count_ = 0;
+  uint64_t record_bytes_ = 0;  // The sum of estimate_host_record_size().
 };
 
 }  // namespace pairstore

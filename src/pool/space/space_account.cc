@@ -25,6 +25,9 @@ constexpr uint64_t kHeadroomDivisor = 8;
 // Another cluster's updates leave this part of the capacity to the pool's own volumes.
 constexpr uint64_t kHostReserveDivisor = 16;
 
+// An upper bound of the journal record that ends a reservation.
+constexpr uint64_t kReservationEndSize = get_record_size(256);
+
 // An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
 constexpr uint64_t kHoleEntrySize = 64;
 constexpr uint64_t kBytesPerHoleEntry = 64 * kBlockSize;
@@ -74,7 +77,9 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
       store_(dependencies.store),
       checkpointer_(dependencies.checkpointer),
       purger_(dependencies.purger),
+      logger_(std::move(dependencies.logger)),
       on_lookup_(std::move(dependencies.on_lookup)),
+      metadata_limits_(pool_, state_),
       resolver_(state_, store_, [this] { on_lookup_(); }),
       shared_space_(dependencies.clock, store_,
                     [this] {
@@ -146,14 +151,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
     request_urgent_checkpoint();
     return AdmissionResult::kPoolMustWait;
   }
-  if (reserved_volume_ids_.contains(header.volume_id)) {
-    const auto growth_bytes =
-        blocked_offsets_.empty() ? header.allocation_bytes : try_measure_growth(header);
-    if (!growth_bytes) return AdmissionResult::kFlowMustWait;
-    add_discount(header, {.overwrite_bytes = header.allocation_bytes - *growth_bytes,
-                          .reserved_volume_bytes = *growth_bytes});
-    return admit_write(header, *growth_bytes);
-  }
+  if (reserved_volume_ids_.contains(header.volume_id)) return try_allocate_promised_blocks(header);
 
   const auto image = move_ids_by_image_.find(header.volume_id);
   uint64_t* promise =
@@ -162,7 +160,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
   if (promise != nullptr) balance_bytes += static_cast<int64_t>(*promise);
   // A trim must be able to free space although its first and last blocks are shared.
   if (header.type == RecordType::kZero) {
-    balance_bytes += static_cast<int64_t>(allocation_limit - capacity_bytes_) / 2;
+    balance_bytes += get_trim_allowance_bytes();
   } else {
     balance_bytes -= get_host_reserve_bytes(header.volume_id);
   }
@@ -191,15 +189,38 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
   return admit_write(header, growth_bytes);
 }
 
+Result<AdmissionResult> SpaceAccount::try_allocate_promised_blocks(RecordHeader& header) {
+  // Only excess promises or a reduced capacity lead here. Each checkpoint could then add
+  // kMinCheckpointBytes, until the disks have no free segment.
+  const bool exceeds_limit = store_.get_used_bytes() > get_allocation_limit(capacity_bytes_);
+  const auto growth_bytes = blocked_offsets_.empty() && !exceeds_limit ? header.allocation_bytes
+                                                                       : try_measure_growth(header);
+  if (!growth_bytes) return AdmissionResult::kFlowMustWait;
+  if (exceeds_limit && header.allocation_bytes > 0 &&
+      (*growth_bytes > 0 || store_.get_family_size(header.volume_id).get_saved_bytes() > 0)) {
+    if (!writer_.has_space(2 * kReservationEndSize)) {
+      request_urgent_checkpoint();
+      return AdmissionResult::kFlowMustWait;
+    }
+    Result<AdmissionResult> result =
+        delay_or_refuse_write({header.volume_id, header.client_id}, /*may_fit=*/false);
+    if (!result) end_reservation(header.volume_id);
+    return result;
+  }
+  add_discount(header, {.overwrite_bytes = header.allocation_bytes - *growth_bytes,
+                        .reserved_volume_bytes = *growth_bytes});
+  return admit_write(header, *growth_bytes);
+}
+
 Result<AdmissionResult> SpaceAccount::try_admit_overwrites(const RecordHeader& header,
                                                            uint64_t overwrite_bytes,
                                                            int64_t spare_bytes) {
   Discount discount{.overwrite_bytes = overwrite_bytes};
   if (overwrite_bytes > 0 && store_.get_family_size(header.volume_id).get_saved_bytes() > 0) {
     discount.expandable_bytes = overwrite_bytes;
-    const auto has_room = [this](uint64_t expandable_bytes, int64_t balance_bytes) {
+    const auto has_room = [&](uint64_t expandable_bytes, int64_t balance_bytes) {
       return std::cmp_less_equal(std::min(expandable_bytes, get_max_expansion_bytes()),
-                                 balance_bytes + get_expansion_limit_bytes());
+                                 balance_bytes + get_expansion_limit_bytes(header.type));
     };
     if (!has_room(total_discount_.expandable_bytes + overwrite_bytes, spare_bytes)) {
       if (!has_room(overwrite_bytes, std::max(spare_bytes, get_balance_bytes()))) {
@@ -217,6 +238,13 @@ Result<AdmissionResult> SpaceAccount::try_admit_overwrites(const RecordHeader& h
 
 Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
                                                         const proto::Command& command) {
+  if (const Status status = metadata_limits_.check_command(command.access()); !status) {
+    return forward_error(status);
+  }
+  if (!can_end_resumed_reservations(command)) {
+    request_urgent_checkpoint();
+    return AdmissionResult::kFlowMustWait;
+  }
   const std::optional<uint64_t> added_bytes = find_added_promise(command);
   if (!added_bytes) return admit_flow(flow_id);
   uint64_t covered_bytes = get_covered_growth_bytes(command);
@@ -273,6 +301,61 @@ void SpaceAccount::record_command(const proto::Command& command) {
   }
   if (command.move().has_open_import() || command.move().has_reserve_space()) {
     import_promises_.erase(command.move().move_id());
+  }
+  if (!command.protection().has_replication()) {
+    update_promises();
+    return;
+  }
+  const absl::flat_hash_set<VolumeId> previous_ids = reserved_volume_ids_;
+  update_promises();
+  end_excess_reservations(previous_ids);
+}
+
+bool SpaceAccount::can_end_resumed_reservations(const proto::Command& command) const {
+  if (!command.protection().has_replication()) return true;
+  const VolumeCatalog& catalog = state_.get_catalog();
+  const auto& replications = catalog.get_protection_index().get_replications();
+  const auto members = replications.find(command.protection().replication().name());
+  if (members == replications.end()) return true;
+  const uint64_t suspended_count = std::ranges::count_if(members->second, [&](VolumeId volume_id) {
+    const Volume* volume = catalog.find_by_id(volume_id);
+    return volume->limits().is_reserved() && !is_reserved(volume);
+  });
+  // A record that does not fit before the end of the ring takes up to twice its size.
+  return suspended_count == 0 ||
+         writer_.has_space(2 * (command.ByteSizeLong() + (suspended_count * kReservationEndSize)) +
+                           kBlockSize);
+}
+
+void SpaceAccount::end_excess_reservations(const absl::flat_hash_set<VolumeId>& previous_ids) {
+  std::set<std::pair<uint64_t, VolumeId>, std::greater<>> resumed_promises;
+  for (const VolumeId volume_id : reserved_volume_ids_) {
+    if (previous_ids.contains(volume_id)) continue;
+    resumed_promises.emplace(get_volume_promise_bytes(*state_.get_catalog().find_by_id(volume_id)),
+                             volume_id);
+  }
+  for (const auto& [promise_bytes, volume_id] : resumed_promises) {
+    const uint64_t growth_bytes = state_.get_allocation_bytes() - total_discount_.overwrite_bytes -
+                                  total_discount_.reserved_volume_bytes;
+    if (promise_bytes == 0 || std::cmp_less_equal(growth_bytes, get_balance_bytes())) return;
+    end_reservation(volume_id);
+  }
+}
+
+void SpaceAccount::end_reservation(VolumeId volume_id) {
+  record_probe("space.reservation_ended");
+  const Volume& volume = *state_.get_catalog().find_by_id(volume_id);
+  logger_.log_warning(
+      "the reservation of volume {0} has ended, because the pool lacks the {1} that it needs; free "
+      "space, and run 'pairstore volume reserve {0}'",
+      volume.name(), format_size(get_volume_promise_bytes(volume)));
+  proto::JournalCommand command;
+  auto& change = *command.mutable_host_command()->mutable_set_volume_limits();
+  change.set_name(volume.name());
+  change.mutable_limits()->set_is_reserved(false);
+  if (const Status status = writer_.append_command({}, command); !status) {
+    logger_.log_error("the reservation of volume {} remains: {}", change.name(),
+                      status.error().message);
   }
   update_promises();
 }
@@ -332,17 +415,31 @@ void SpaceAccount::update_promises() {
   select_measured_volumes();
   volume_promise_bytes_ = 0;
   covered_expansion_bytes_ = 0;
+  covered_bytes_by_family_.clear();
   for (const VolumeId volume_id : reserved_volume_ids_) {
     const Volume& volume = *catalog.find_by_id(volume_id);
-    volume_promise_bytes_ += get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
-    covered_expansion_bytes_ += get_covered_expansion_bytes(volume_id);
+    volume_promise_bytes_ += get_volume_promise_bytes(volume);
+    if (const uint64_t covered_bytes = get_covered_expansion_bytes(volume)) {
+      covered_bytes_by_family_[get_family_key(volume)] += covered_bytes;
+      covered_expansion_bytes_ += covered_bytes;
+    }
   }
 }
 
-uint64_t SpaceAccount::get_covered_expansion_bytes(VolumeId volume_id) const {
+uint64_t SpaceAccount::get_volume_promise_bytes(const Volume& volume) const {
+  return get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+}
+
+SpaceAccount::FamilyKey SpaceAccount::get_family_key(const Volume& volume) const {
+  return {volume.lineage_id(), store_.get_family_size(volume.id()).get_saved_bytes()};
+}
+
+uint64_t SpaceAccount::get_covered_expansion_bytes(const Volume& volume) const {
+  const FamilyKey key = get_family_key(volume);
+  const auto covered = covered_bytes_by_family_.find(key);
   return std::min(
-      store_.get_family_size(volume_id).get_saved_bytes(),
-      store_.get_volume_private_bytes(volume_id, shared_space_.find_shared_bytes(volume_id)));
+      key.second - (covered == covered_bytes_by_family_.end() ? 0 : covered->second),
+      store_.get_volume_private_bytes(volume.id(), shared_space_.find_shared_bytes(volume.id())));
 }
 
 uint64_t SpaceAccount::get_max_expansion_bytes() const {
@@ -354,11 +451,21 @@ uint64_t SpaceAccount::get_full_headroom_bytes(uint64_t max_expansion_bytes) con
   return std::min(max_expansion_bytes, capacity_bytes_ / kHeadroomDivisor);
 }
 
-// The excess lets overwrites go on in a pool that is slightly overcommitted. Trims have twice as
-// much.
-int64_t SpaceAccount::get_expansion_limit_bytes() const {
-  return static_cast<int64_t>(get_full_headroom_bytes(get_max_expansion_bytes()) +
-                              ((get_allocation_limit(capacity_bytes_) - capacity_bytes_) / 4));
+int64_t SpaceAccount::get_trim_allowance_bytes() const {
+  return static_cast<int64_t>(get_allocation_limit(capacity_bytes_) - capacity_bytes_) / 2;
+}
+
+// The excess lets overwrites go on in a pool that is slightly overcommitted.
+int64_t SpaceAccount::get_expansion_limit_bytes(RecordType type) const {
+  const uint64_t max_expansion_bytes = get_max_expansion_bytes();
+  const uint64_t headroom_bytes = get_full_headroom_bytes(max_expansion_bytes);
+  int64_t excess_bytes = get_trim_allowance_bytes() / 2;
+  // While the headroom covers all expansion, no overwrite lowers the balance. So none may fail
+  // because trims have lowered it.
+  if (type == RecordType::kWrite && headroom_bytes == max_expansion_bytes) {
+    excess_bytes += get_trim_allowance_bytes();
+  }
+  return static_cast<int64_t>(headroom_bytes) + excess_bytes;
 }
 
 uint64_t SpaceAccount::get_headroom_bytes() const {
@@ -369,17 +476,17 @@ uint64_t SpaceAccount::get_headroom_bytes() const {
 bool SpaceAccount::is_headroom_low() const {
   const uint64_t max_expansion_bytes = get_max_expansion_bytes();
   return get_headroom_bytes() < get_full_headroom_bytes(max_expansion_bytes) * 3 / 8 &&
-         std::cmp_greater(max_expansion_bytes, get_balance_bytes() + get_expansion_limit_bytes());
+         std::cmp_greater(max_expansion_bytes,
+                          get_balance_bytes() + get_expansion_limit_bytes(RecordType::kWrite));
 }
 
 uint64_t SpaceAccount::get_reservation_cost(const Volume& volume) const {
-  const uint64_t promise_bytes =
-      get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+  const uint64_t promise_bytes = get_volume_promise_bytes(volume);
   const uint64_t expansion_bytes = get_max_expansion_bytes();
   const uint64_t released_bytes =
       get_full_headroom_bytes(expansion_bytes) -
       get_full_headroom_bytes(expansion_bytes -
-                              std::min(expansion_bytes, get_covered_expansion_bytes(volume.id())));
+                              std::min(expansion_bytes, get_covered_expansion_bytes(volume)));
   return promise_bytes - std::min(promise_bytes, released_bytes);
 }
 

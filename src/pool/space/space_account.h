@@ -5,6 +5,7 @@
 #include "pool/checkpointer.h"
 #include "pool/protection/volume_purger.h"
 #include "pool/requests/admission_result.h"
+#include "pool/space/metadata_limits.h"
 #include "pool/space/shared_space_meter.h"
 #include "pool/space/sharing_resolver.h"
 #include "protocol/host_protocol.h"
@@ -19,6 +20,11 @@ namespace pairstore {
 // "Promised" is what reserved volumes and imports have yet to use. The first invariant refuses with
 // kNoSpace, and never affects a reserved volume or a request that needs no additional space. The
 // second only delays, and ensures that every acknowledged write can be checkpointed.
+//
+// A command that adds a promise is refused unless that fits. Only a replication command is not,
+// because a promotion must work in a disaster: it ends the resumed reservations that do not fit.
+// A pool can also open with excess promises. A reservation then ends once its volume would grow
+// beyond the allocation limit.
 //
 // A record counts with its full size, and compression reduces "used" at its checkpoint. So an
 // overwrite of a compressed block can take more than it frees. The first invariant keeps headroom
@@ -45,6 +51,7 @@ class SpaceAccount {
     Store& store;
     Checkpointer& checkpointer;
     VolumePurger& purger;
+    Logger logger;
     Callback<> on_lookup;  // A volume that had to wait may now proceed.
   };
 
@@ -88,8 +95,14 @@ class SpaceAccount {
         0;  // The part of overwrite_bytes that may replace compressed blocks.
   };
 
+  // The lineage and the saved bytes of a family of the store. Families with equal keys count as
+  // one, which only keeps more headroom.
+  using FamilyKey = std::pair<VolumeId, uint64_t>;
+
   // Like try_allocate(), for the record's data blocks.
   Result<AdmissionResult> try_allocate_blocks(RecordHeader& header);
+  // For a record of a reserved volume.
+  Result<AdmissionResult> try_allocate_promised_blocks(RecordHeader& header);
   // For a record whose growth fits, and leaves spare_bytes, which is negative in a full pool.
   // Admits its overwrites if the headroom holds their expansion.
   Result<AdmissionResult> try_admit_overwrites(const RecordHeader& header, uint64_t overwrite_bytes,
@@ -121,6 +134,12 @@ class SpaceAccount {
   // Returns the measured growth of the journal's records that promises cover after command.
   [[nodiscard]] uint64_t get_covered_growth_bytes(const proto::Command& command) const;
   void request_urgent_checkpoint();
+  // True if the journal has space to end each reservation that command can resume.
+  [[nodiscard]] bool can_end_resumed_reservations(const proto::Command& command) const;
+  // Ends the largest of the reservations that are not in previous_ids, until the rest fits.
+  void end_excess_reservations(const absl::flat_hash_set<VolumeId>& previous_ids);
+  // Requires journal space for one small record.
+  void end_reservation(VolumeId volume_id);
   void update_reserved_volumes();
   void select_measured_volumes();
   void update_import_promises();
@@ -135,14 +154,20 @@ class SpaceAccount {
   [[nodiscard]] bool is_copied_in_journal(VolumeId volume_id) const;
   // Returns a lower bound of the volume's space that a write reuses.
   [[nodiscard]] uint64_t get_reusable_bytes(const Volume& volume) const;
+  [[nodiscard]] uint64_t get_volume_promise_bytes(const Volume& volume) const;
   [[nodiscard]] uint64_t get_promised_bytes() const;
   // Returns how much overwrites can add to the used bytes, other than what promises cover.
   [[nodiscard]] uint64_t get_max_expansion_bytes() const;
-  // Returns the part of the pool's saved bytes that a promise for the volume covers.
-  [[nodiscard]] uint64_t get_covered_expansion_bytes(VolumeId volume_id) const;
+  [[nodiscard]] FamilyKey get_family_key(const Volume& volume) const;
+  // Returns the part of the pool's saved bytes that a promise for the volume covers, and that the
+  // promises in covered_bytes_by_family_ do not.
+  [[nodiscard]] uint64_t get_covered_expansion_bytes(const Volume& volume) const;
   [[nodiscard]] uint64_t get_full_headroom_bytes(uint64_t max_expansion_bytes) const;
-  // Returns how far expansion may take the balance below zero.
-  [[nodiscard]] int64_t get_expansion_limit_bytes() const;
+  // Returns how far the copies of partly trimmed blocks may take the balance below zero.
+  [[nodiscard]] int64_t get_trim_allowance_bytes() const;
+  // Returns how far the expansion of a record of that type may take the balance below zero, in
+  // addition to the allowance of a trim.
+  [[nodiscard]] int64_t get_expansion_limit_bytes(RecordType type) const;
   // Returns by how much a reservation of the volume reduces the balance.
   [[nodiscard]] uint64_t get_reservation_cost(const Volume& volume) const;
   // Negative if the pool is overcommitted. Ignores the journal.
@@ -159,7 +184,9 @@ class SpaceAccount {
   Store& store_;
   Checkpointer& checkpointer_;
   VolumePurger& purger_;
+  Logger logger_;
   Callback<> on_lookup_;
+  MetadataLimits metadata_limits_;
   SharingResolver resolver_;
   SharedSpaceMeter shared_space_;  // For the reserved volumes and the candidates.
   std::unique_ptr<Timer> recount_timer_;
@@ -178,6 +205,7 @@ class SpaceAccount {
   std::map<VolumeId, TimePoint> reservation_candidates_;
   uint64_t volume_promise_bytes_ = 0;
   uint64_t covered_expansion_bytes_ = 0;  // Of the reserved volumes.
+  absl::flat_hash_map<FamilyKey, uint64_t> covered_bytes_by_family_;
   // The unused bytes, by move ID. Unlike Import.reserved_bytes, no measured overwrite lowers them.
   std::map<uint64_t, uint64_t> import_promises_;
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;

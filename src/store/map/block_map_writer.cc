@@ -19,6 +19,9 @@ constexpr uint64_t kMinDeferredBlocks = 256;
 // Sweeps ignore the budget beyond this count, so that a family never runs out of layer IDs.
 constexpr size_t kMaxUnsweptLayerCount = 40'000;
 
+// With less space, a sweep leaves its tombstones in the buffers, so that the transaction fits.
+constexpr uint64_t kWritableBlocksPerFlush = 8;
+
 // Where ownership entries are unreadable, zeroing needs an entry for each chunk or a new layer.
 constexpr uint64_t kMaxExplicitHoleChunks = 4096;
 // In a family with more layers, an overwrite first tries the entries of the volume's own layer.
@@ -51,6 +54,12 @@ std::vector<std::span<Item>> split_into_runs(std::span<Item> items, KeyFunction 
 
 std::pair<VolumeId, uint64_t> get_volume_chunk(const BlockWrite& write) {
   return {write.volume_id, write.block_index / kBlocksPerChunk};
+}
+
+// A compressed block counts as used until its tombstone meets its location entry, and scattered
+// tombstones stay in the buffers. A family without volumes is removed with its size.
+bool needs_flushed_tombstones(const VolumeFamily& family) {
+  return family.get_located_bytes() && !family.get_volume_layers().empty();
 }
 
 OwnedBlocks decode_owned_blocks(const TreeEntry& entry) {
@@ -568,24 +577,36 @@ Task<Status> BlockMapWriter::run_sweeps(uint64_t max_used_blocks) {
   for (const auto& [family_id, family] : state_.families) {
     if (family.has_sweep()) queue.push_back(family_id);
   }
-  // Each sweep gets at least one step, even if zeroing has used up the budget.
+  const auto is_urgent = [this, max_used_blocks](const VolumeFamily& family) {
+    return state_.used_blocks > max_used_blocks ||
+           family.get_layers().size() > kMaxUnsweptLayerCount;
+  };
+  // Each sweep gets at least one step, even if zeroing has used up the budget. Only the flushes of
+  // other sweeps can delay that.
   for (; !queue.empty(); queue.pop_front()) {
     const FamilyId family_id = queue.front();
+    const VolumeFamily& family = get_mutable_family(family_id);
+    if (needs_flushed_tombstones(family) && has_reached_flush_limit() && !is_urgent(family)) {
+      continue;
+    }
     const Status status = co_await run_sweep_step(family_id);
     if (!status) co_return status;
-    const VolumeFamily& family = get_mutable_family(family_id);
     if (family.get_layers().empty()) {
       state_.families.erase(family_id);
     } else if (family.get_volume_layers().empty() &&
                has_detached_owners(get_family_key_range(family_id))) {
       start_purge(family_id);
-    } else if (family.get_sweep() && (reclaim_budget_ > 0 || state_.used_blocks > max_used_blocks ||
-                                      family.get_layers().size() > kMaxUnsweptLayerCount)) {
+    } else if (family.get_sweep() && (reclaim_budget_ > 0 || is_urgent(family))) {
       queue.push_back(family_id);
     }
   }
   for (const TreeKey key : state_.partial_blocks.release_unused_bases()) locations_.erase(key);
   co_return co_await run_purges();
+}
+
+// The limit allows as many flushes as the budget has full chunks.
+bool BlockMapWriter::has_reached_flush_limit() const {
+  return flushed_slot_count_ > options_.reclaim_budget / kBlocksPerChunk;
 }
 
 Task<Status> BlockMapWriter::reserve_layer_ids(FamilyId family_id) {
@@ -605,9 +626,14 @@ Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
   const auto scanned = co_await scan_owners(keys, kOwnersPerScan);
   if (!scanned) co_return forward_error(scanned);
   reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
+  const bool should_flush = needs_flushed_tombstones(family) && !has_reached_flush_limit() &&
+                            log_.get_writable_blocks() >=
+                                kWritableBlocksPerFlush * (flushed_slot_count_ + kOwnersPerScan);
   for (EntrySpan entries = *scanned; !entries.empty();) {
     const ChunkId chunk = get_key_chunk(entries.front().key);
+    flushes_freed_locations_ = should_flush;
     update_chunk(chunk, consume_chunk_entries(entries), {});
+    flushes_freed_locations_ = false;
     family.advance_sweep(chunk.chunk_index + 1);
     co_await reserve_update_time();
   }

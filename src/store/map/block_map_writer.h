@@ -169,6 +169,7 @@ class BlockMapWriter {
   // Call it before each step that adds layers.
   Task<Status> reserve_layer_ids(FamilyId family_id);
   Task<Status> run_sweep_step(FamilyId family_id);
+  [[nodiscard]] bool has_reached_flush_limit() const;
   // `stored` is all of the chunk's attached entries. changes are of distinct volumes. A sweep has
   // none.
   void update_chunk(ChunkId chunk, EntrySpan stored, std::span<ChunkChange> changes);
@@ -244,6 +245,9 @@ class BlockMapWriter {
   // Set during flush_locations(), which frees them in order at its end.
   std::optional<std::vector<BlockAddress>> replaced_addresses_;
   int64_t reclaim_budget_;
+  // Set while a sweep frees versions whose size only their location entries state.
+  bool flushes_freed_locations_ = false;
+  uint64_t flushed_slot_count_ = 0;  // Each slot of a chunk takes one or two leaves.
   bool has_threads_;
   uint64_t borrowed_block_count_ = 0;  // Of relocations. Their contents stay until they are sent.
   Duration update_cost_{};

@@ -211,6 +211,10 @@ void BlockMapWriter::free_versions(ChunkId chunk, OwnedBlocks freed,
     update_cost_ += kLocationEraseCost;
     --reclaim_budget_;
   });
+  if (!flushes_freed_locations_ || freed.mask == 0) return;
+  locations_.flush_path(chunk.get_location_key(freed.slot, std::countr_zero(freed.mask)));
+  locations_.flush_path(chunk.get_location_key(freed.slot, std::bit_width(freed.mask) - 1));
+  ++flushed_slot_count_;
 }
 
 }  // namespace pairstore

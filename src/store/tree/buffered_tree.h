@@ -73,6 +73,9 @@ class BufferedTree {
   void advance_stamp() { state_.stamp += state_.stamp == UINT32_MAX ? 0 : 1; }
   void put(TreeEntry entry);
   void erase(TreeKey key) { put({key}); }
+  // The next flush() moves the updates of key's leaf out of all buffers, so that the replacement
+  // handler gets the values that they replace.
+  void flush_path(TreeKey key) { pending_relocations_[key] = 0; }
   // If the tree still uses the page, the next flush() writes it again. Returns whether it does.
   Task<Result<bool>> relocate_page(TaggedBlock page);
   // Writes the pending updates and relocations, and changes the root. After a failure the object

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it takes minutes.
 """An acknowledged write can always be checkpointed.
 
@@ -33,9 +32,15 @@ def list_mapping_commands(host_index):
             for volume, operation in itertools.product(VOLUME_NAMES, operations)]
 
 
-def map_and_unmap_volumes(cluster, completed_rounds):
+def map_and_unmap_volumes(cluster, completed_rounds, refusals):
     for index in range(ROUND_COUNT):
-        execute_commands(cluster, list_mapping_commands(0 if IS_CONTROL else index))
+        try:
+            execute_commands(cluster, list_mapping_commands(0 if IS_CONTROL else index))
+        except AssertionError as error:
+            if IS_CONTROL or "fences of former writers and mappings" not in str(error):
+                raise
+            refusals.append(error)
+            return
         completed_rounds.append(index)
 
 
@@ -50,16 +55,16 @@ def check_writes():
             execute_commands(cluster, (
                 encode_field(3, encode_field(1, name) + encode_field(2, 4096))
                 for name in VOLUME_NAMES))
-            completed_rounds = []
+            completed_rounds, refusals = [], []
             thread = threading.Thread(target=map_and_unmap_volumes,
-                                      args=(cluster, completed_rounds), daemon=True)
+                                      args=(cluster, completed_rounds, refusals), daemon=True)
             thread.start()
             while (writer.get_longest_pause() <= PAUSE_LIMIT_SECONDS
                    and (thread.is_alive() or cluster.get_pools()[0]["checkpoint_obstacle"])):
                 time.sleep(1)
             pause = writer.get_longest_pause()
             obstacle = cluster.get_pools()[0]["checkpoint_obstacle"]
-    assert obstacle or len(completed_rounds) == ROUND_COUNT, "the commands ended early"
+    assert obstacle or refusals or len(completed_rounds) == ROUND_COUNT, "the commands ended early"
     return bool(obstacle), (
         f"after {len(completed_rounds) * len(VOLUME_NAMES)} unmappings, a write took {pause:.0f} s;"
         f" checkpoint_obstacle is '{obstacle}'")

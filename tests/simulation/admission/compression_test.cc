@@ -60,6 +60,14 @@ class CompressedSpaceTest : public AdmissionFixture {
     });
   }
 
+  void create_snapshot(const std::string& volume_name) {
+    ASSERT_EQ(execute_command([&](proto::Command& command) {
+                command.mutable_create_snapshot()->set_name("hourly");
+                command.mutable_create_snapshot()->add_volume_names(volume_name);
+              }),
+              ErrorCode::kOk);
+  }
+
   VolumeId filler_id_ = add_compressed_volume("filler", kGiB);
 };
 
@@ -139,6 +147,65 @@ TEST_F(CompressedSpaceTest, ReservationNeedsTheSpaceThatCompressionHasSaved) {
   EXPECT_EQ(reserve_volume("database"), ErrorCode::kOk);
   EXPECT_EQ(write_data(filler_id_, 0, kMiB, kIncompressible), 0);
   EXPECT_EQ(write_data(volume_id, 0, kCapacity / 2, kIncompressible), kCapacity / 2);
+}
+
+TEST_F(CompressedSpaceTest, ReservedClonesCoverTheSavingOfTheirFamilyOnlyOnce) {
+  constexpr uint64_t kSize = kMiB;
+  const VolumeId original_id = add_compressed_volume("original", kSize);
+  ASSERT_EQ(write_data(original_id, 0, kSize, kRedundancy), kSize);
+  ASSERT_EQ(execute_command([](proto::Command& command) {
+              command.mutable_clone_volume()->set_name("clone");
+              command.mutable_clone_volume()->set_source_name("original");
+            }),
+            ErrorCode::kOk);
+  const VolumeId clone_id = world_.run_task(client_.query_volumes("clone")).value().volumes(0).id();
+  for (const VolumeId volume_id : {original_id, clone_id}) {
+    ASSERT_EQ(write_data(volume_id, 0, kSize, kRedundancy), kSize);
+  }
+  ASSERT_EQ(reserve_volume("original"), ErrorCode::kOk);
+  ASSERT_EQ(reserve_volume("clone"), ErrorCode::kOk);
+  ASSERT_EQ(write_data(filler_id_, 0, 4 * kMiB, kRedundancy), 4 * kMiB);
+  const uint64_t headroom_bytes = get_settled_status().space().headroom_bytes();
+  EXPECT_EQ(headroom_bytes,
+            world_.run_task(client_.query_volumes("filler")).value().volumes(0).saved_bytes());
+
+  const uint64_t size = write_data(filler_id_, 4 * kMiB, kGiB, kIncompressible);
+  EXPECT_EQ(write_data(filler_id_, 0, size, kIncompressible), size);
+}
+
+TEST_F(CompressedSpaceTest, PartialTrimsOfSharedBlocksLeaveTheHeadroom) {
+  constexpr uint64_t kSize = 2 * kMiB;
+  const VolumeId trimmed_id = add_volume("trimmed", kSize);
+  ASSERT_EQ(write_data(trimmed_id, 0, kSize, kIncompressible), kSize);
+  create_snapshot("trimmed");
+  ASSERT_EQ(write_data(filler_id_, 0, 4 * kWriteSize, kRedundancy), 4 * kWriteSize);
+  const uint64_t size = write_data(filler_id_, 4 * kWriteSize, kGiB, kIncompressible);
+  uint64_t offset = 0;
+  while (world_.run_task(zero_volume(client_, trimmed_id, offset, kSectorSize))) {
+    offset += kBlockSize;
+  }
+  ASSERT_LT(offset, kSize);
+  EXPECT_FALSE(get_settled_status().space().is_headroom_low());
+  EXPECT_EQ(write_data(filler_id_, 0, size, kIncompressible), size);
+  EXPECT_LE(get_settled_status().used_bytes(), get_allocation_limit(kCapacity));
+}
+
+TEST_F(CompressedSpaceTest, DeletionOfASnapshotFreesItsScatteredBlocks) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  ASSERT_EQ(write_data(filler_id_, 0, kSize, kRedundancy), kSize);
+  const uint64_t used_bytes = get_settled_status().used_bytes();
+  create_snapshot("filler");
+  for (uint64_t offset = 0; offset < kSize; offset += 100 * kBlockSize) {
+    ASSERT_TRUE(world_.run_task(
+        write_volume(client_, filler_id_, offset, make_data(offset, kRedundancy, kBlockSize))));
+  }
+  ASSERT_GT(get_settled_status().used_bytes(), used_bytes + (64 * kKiB));
+  ASSERT_EQ(execute_command([](proto::Command& command) {
+              command.mutable_delete_volume()->set_name("filler@hourly");
+            }),
+            ErrorCode::kOk);
+  EXPECT_LE(get_settled_status().used_bytes(), used_bytes + kBlockSize);
+  expect_data(filler_id_, 0, kSize, kRedundancy);
 }
 
 }  // namespace

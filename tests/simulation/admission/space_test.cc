@@ -1,6 +1,8 @@
 #include "protocol/host_protocol.h"
+#include "protocol/host_rules.h"
 #include "runtime/condition.h"
 #include "simulation/admission/admission_fixture.h"
+#include "store/store.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -393,6 +395,80 @@ TEST_F(SlowSpaceTest, WriteThatNeedsTheLastFreeBlockSucceedsBesideOverwrites) {
                    std::chrono::minutes(1));
   ASSERT_FALSE(write.is_running());
   EXPECT_TRUE(world_.run_task(std::move(write)));
+}
+
+TEST_F(SpaceTest, PoolThatOpensWithExcessPromisesEndsThemAtItsAllocationLimit) {
+  constexpr uint64_t kReducedCapacity = kSpaceCapacity / 2;
+  ASSERT_EQ(write_database(), kOk);
+  ASSERT_EQ(create_reserved_volume("reserved", kSpaceCapacity - kDatabaseSize), kOk);
+  const VolumeId volume_id = query_volume("reserved").id();
+  cluster_.set_capacity(kReducedCapacity);
+  cluster_.get_controller(0).kill();
+  ASSERT_EQ(write_range(volume_id, 0, kDatabaseSize), kOk);
+  EXPECT_TRUE(query_volume("reserved").limits().is_reserved());
+
+  uint64_t offset = kDatabaseSize;
+  while (write_range(volume_id, offset, kMaxTransferSize) == kOk) offset += kMaxTransferSize;
+  EXPECT_LE(kDatabaseSize + offset, get_allocation_limit(kReducedCapacity) + kMiB);
+  EXPECT_FALSE(query_volume("reserved").limits().is_reserved());
+  EXPECT_EQ(write_range(volume_id, 0, offset), kOk);
+  EXPECT_EQ(write_database(), kOk);
+  ASSERT_EQ(delete_volume("database"), kOk);
+  EXPECT_EQ(write_range(volume_id, offset, kMiB), kOk);
+}
+
+TEST_F(SpaceTest, HostRecordsAreLimitedByTheCapacity) {
+  const auto put_host = [this](uint64_t index, uint64_t version, int iqn_count) {
+    return execute_command([&](proto::Command& command) {
+      proto::HostRecord& host = *command.mutable_access()->mutable_put_host();
+      host.set_name(fmt::format("host{}", index));
+      host.set_version(version);
+      host.set_registration_id(index + 1);
+      host.set_credential_id((version << 32U) + index);
+      for (int port = 0; port < iqn_count; ++port) {
+        host.add_iqns(fmt::format("iqn.2027-01.test:{:0200}-{}", index, port));
+      }
+    });
+  };
+  ASSERT_EQ(write_database(), kOk);
+  fill_pool();
+  uint64_t host_count = 0;
+  while (host_count < 1000 && put_host(host_count, 1, kMaxIqnCount) == kOk) ++host_count;
+  EXPECT_GT(host_count, 800);
+  EXPECT_EQ(put_host(host_count, 1, kMaxIqnCount), kLimitExceeded);
+  EXPECT_EQ(put_host(0, 2, kMaxIqnCount), kOk);  // A rotation of the credential.
+  EXPECT_EQ(write_range(filler_id_, 0, filler_offset_), kOk);
+  ASSERT_EQ(put_host(0, 3, 0), kOk);
+  ASSERT_EQ(put_host(1, 3, 0), kOk);
+  EXPECT_EQ(put_host(host_count, 1, kMaxIqnCount), kOk);
+}
+
+TEST_F(SpaceTest, FencesOfUnmappingsLimitNewMappings) {
+  constexpr uint64_t kVolumeCount = 128;
+  constexpr uint64_t kHostCount = 128;
+  const auto map_and_unmap = [this](uint64_t host_index, uint64_t volume_index) {
+    proto::Command command;
+    command.mutable_access()->set_volume_name(fmt::format("volume{}", volume_index));
+    proto::HostRecord& host = *command.mutable_access()->mutable_map_volume()->mutable_host();
+    host.set_name(fmt::format("host{}", host_index));
+    host.set_version(1);
+    host.set_registration_id(host_index + 1);
+    host.set_credential_id(host_index + 1);
+    const Status status = world_.run_task(client_.execute_command(command));
+    if (!status) return get_code(status);
+    command.mutable_access()->set_unmap_host_name(fmt::format("host{}", host_index));
+    return get_code(world_.run_task(client_.execute_command(command)));
+  };
+  for (uint64_t volume_index = 0; volume_index < kVolumeCount; ++volume_index) {
+    add_volume(fmt::format("volume{}", volume_index), kBlockSize);
+    for (uint64_t host_index = 0; host_index < kHostCount; ++host_index) {
+      ASSERT_EQ(map_and_unmap(host_index, volume_index), kOk);
+    }
+  }
+  EXPECT_EQ(map_and_unmap(kHostCount, 0), kLimitExceeded);
+  EXPECT_EQ(map_and_unmap(0, 0), kOk);
+  ASSERT_EQ(delete_volume("volume1"), kOk);
+  EXPECT_EQ(map_and_unmap(kHostCount, 0), kOk);
 }
 
 }  // namespace

@@ -62,6 +62,7 @@ class SimulatedCluster {
   void set_controller_isolated(size_t controller_index, bool is_isolated);
   // Requires that no controller is running.
   void set_journal_sync(bool is_enabled) { config_.settings.journal.sync = is_enabled; }
+  void set_capacity(uint64_t size_bytes) { config_.pairs[0].pools[0].capacity_bytes = size_bytes; }
   void set_log_location(LogLocation location) { config_.settings.journal.log = location; }
 
   // Returns the index of the controller that serves the highest epoch.
