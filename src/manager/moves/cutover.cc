@@ -46,15 +46,10 @@ Task<Status> Cutover::catch_up_and_commit() {
     if (*is_committed) co_return Status();
     if (!comparison_status) {
       if (++comparison_hold_count == kMaxComparisonHoldCount) co_return comparison_status;
-      // Most hosts acknowledge without a delay of their requests, so the first wait has none.
-      if (comparison_hold_count > 1 &&
-          supports_feature(context_.source_level, Feature::kComparisonHolds)) {
-        const Result<bool> is_acknowledged = co_await wait_for_acknowledgements();
-        if (!is_acknowledged) co_return forward_error(is_acknowledged);
-        if (*is_acknowledged) continue;
-      } else {
-        co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
-      }
+      const Result<bool> is_acknowledged =
+          co_await wait_for_acknowledgements(comparison_hold_count);
+      if (!is_acknowledged) co_return forward_error(is_acknowledged);
+      if (*is_acknowledged) continue;
     }
     record_probe("move.hold_expired");
     if (expired_count >= kUnlimitedHoldCount) context_.lower_write_limit(kFirstWriteLimit);
@@ -80,7 +75,12 @@ Task<Status> Cutover::catch_up_and_wait_for_paths() {
   }
 }
 
-Task<Result<bool>> Cutover::wait_for_acknowledgements() {
+Task<Result<bool>> Cutover::wait_for_acknowledgements(int attempt_count) {
+  // Most hosts acknowledge without a delay of their requests, so the first wait has none.
+  if (attempt_count == 1 || !supports_feature(context_.source_level, Feature::kComparisonHolds)) {
+    co_await sleep_for(context_.clock, kDelayAfterComparisonHold);
+    co_return false;
+  }
   const TimePoint deadline = context_.clock.get_time() + kAcknowledgementTimeout;
   while (true) {
     const bool is_expired = context_.clock.get_time() >= deadline;

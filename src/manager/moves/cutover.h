@@ -28,8 +28,9 @@ class Cutover {
   // Copies the logged changes until few remain, and every stock host can switch to the destination.
   Task<Status> catch_up_and_wait_for_paths();
   // Holds new COMPARE AND WRITE commands until the hosts have acknowledged the earlier ones.
-  // Returns false, and ends that hold, after a timeout.
-  Task<Result<bool>> wait_for_acknowledgements();
+  // Returns false, and ends that hold, after a timeout. attempt_count commits have failed for such
+  // a command.
+  Task<Result<bool>> wait_for_acknowledgements(int attempt_count);
   // Returns false if the hold has expired before the commit.
   // comparison_status then has an error if a COMPARE AND WRITE was the last obstacle.
   Task<Result<bool>> hold_and_commit(Duration hold_duration, Status& comparison_status);
