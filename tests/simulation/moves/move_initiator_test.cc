@@ -308,6 +308,7 @@ TEST_P(MoveInitiatorTest, CompareAndWriteOfAnUnmappedHostCancelsMovesUntilItIsDe
 TEST_P(MoveInitiatorTest, HeartbeatWithoutOtherCommandsDoesNotCancelTheMove) {
   host->connect_pool(pairs[1].get_pool());
   ASSERT_TRUE(world.run_task(host->paths[0]->compare_and_write(0, 1)));
+  host->paths[0]->may_lose_volume = true;
   const auto mover = drive_move(begin_move(0, 1, {"data"}));
   uint8_t value = 1;
   while (!world.run_until([&] { return !mover.is_running(); }, 2900ms)) {

@@ -79,9 +79,9 @@ class NvmeMultipathPath final : public MultipathPath {
     capsule.command.flags = 2;
     co_await exchange_command(io_, capsule);
     const nvme::StatusCode status = io_->take_response(compare_id).status;
+    if (may_lose_volume && status == nvme::StatusCode::kAnaInaccessible) co_return false;
     EXPECT_THAT(status,
-                testing::AnyOf(nvme::StatusCode::kSuccess, nvme::StatusCode::kCompareFailure,
-                               nvme::StatusCode::kAnaInaccessible));
+                testing::AnyOf(nvme::StatusCode::kSuccess, nvme::StatusCode::kCompareFailure));
     co_return status == nvme::StatusCode::kSuccess;
   }
 

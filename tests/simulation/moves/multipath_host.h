@@ -31,8 +31,8 @@ class MultipathPath {
   // Connects, scans and checks the path without end.
   virtual Task<> maintain_path() = 0;
   virtual Task<BlockResult> execute_command(BlockCommand command) = 0;
-  // Sends a COMPARE AND WRITE of the first sector. Returns false for a miscompare, or if the
-  // volume has left the pool.
+  // Sends a COMPARE AND WRITE of the first sector. Returns false for a miscompare, or if
+  // may_lose_volume is set and the volume has left the pool.
   virtual Task<bool> compare_and_write(uint8_t expected_value, uint8_t new_value) = 0;
   // The host abandons the path's connections after a write, which the network delays.
   virtual void delay_write(BlockCommand command) = 0;
@@ -40,6 +40,7 @@ class MultipathPath {
 
   bool has_volume = false;
   bool is_usable = false;
+  bool may_lose_volume = false;
   std::string volume_identity;  // As of the last scan that has found the volume.
   uint32_t group_id = 0;        // Its SCSI target port group, or its NVMe controller ID.
 };
