@@ -19,6 +19,7 @@ none            CHECK_SYNC                     2 2 1 1 1 0 1
 none            CHECK_SYNC                     2 2 2 0 0 0 0
 none            CHECK_SYNC                     2 2 1 1 0 1 0
 none            CHECK_SYNC_CHANGE              3 2 1 0 0 0 0
+none            CHECK_REPLACEMENTS             2 2 1 0 0 0 0
 none            CHECK_LOCAL_LOGS               2 2 1 0 0 0 1
 none            CHECK_LOCAL_LOGS               2 1 1 1 1 0 0
 none            CHECK_SERVICE                  5 1 1 1 1 1 1
@@ -29,6 +30,7 @@ no_lost_write   SKIP_MIRROR_WAIT               2 2 2 0 0 0 1
 no_lost_write   SKIP_STALE_MAILBOX_WRITE       2 2 2 0 0 0 1
 one_writer      SKIP_SHELF_EPOCH_CHECK         2 2 2 0 0 0 1
 no_stale_read   SKIP_READ_OWNERSHIP_CHECK      2 2 2 0 0 0 1
+no_stale_read   SKIP_SHELF_READ_CHECK          2 2 1 0 0 0 0
 no_false_gap    SKIP_FALLBACK                  3 2 1 0 0 0 2
 no_lost_write   SKIP_FALLBACK_JOURNAL_CHECK    3 3 1 0 0 0 0
 no_false_gap    SKIP_RETAINED_JOURNAL_ID       3 2 1 0 1 0 0

@@ -41,6 +41,9 @@ inline end_epoch() {
   self.partner_local_lsn = 0;
 #endif
   self.has_stale_read = false;
+#ifdef HAS_REPLACEMENTS
+  self.has_replaced_mirror = false;
+#endif
   self.observed_epoch = 0;
   self.connection = CLOSED;
   self.mirrored_lsn = 0;

@@ -11,6 +11,11 @@
 #define HAS_LOCAL_LOGS
 #endif
 
+#if defined(CHECK_REPLACEMENTS) || defined(SKIP_SHELF_READ_CHECK)
+#define HAS_REPLACEMENTS
+#define CHECK_SYNC
+#endif
+
 #if defined(HAS_LOCAL_LOGS) || defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || \
     defined(SKIP_GROUP_RESEND) || defined(SKIP_LOG_WRITE_BACK) || defined(CHECK_SYNC)
 #define INITIAL_SYNC true
@@ -179,6 +184,9 @@ end:
 
   :: FAULT(self.role != DOWN, crash_controller())
   :: FAULT(self.role != DOWN, lose_power(1))
+#ifdef HAS_REPLACEMENTS
+  :: FAULT(partner.connection == ACCEPTED, partner.has_replaced_mirror = true; lose_power(1))
+#endif
   :: FAULT(self.head != self.tail, lose_power(get_lsn(self.head)))
   :: FAULT(self.connection != CLOSED || self.partner_head != 0, cut_link())
 #ifdef CHECK_SERVICE

@@ -59,10 +59,21 @@ inline commit_record() {
   check_commit()
 }
 
+#ifdef HAS_REPLACEMENTS
+#define is_mirror_answering (self.connection == ACCEPTED || self.has_replaced_mirror)
+#else
+#define is_mirror_answering (self.connection == ACCEPTED)
+#endif
+#ifdef SKIP_SHELF_READ_CHECK
+#define can_mirror_confirm_ownership true
+#else
+#define can_mirror_confirm_ownership (self.mirror_phase == MIRRORED && !self.is_logging)
+#endif
 #ifdef SKIP_READ_OWNERSHIP_CHECK
 #define is_ownership_confirmed true
 #else
-#define is_ownership_confirmed (self.connection == ACCEPTED || has_majority(has_confirmed_read))
+#define is_ownership_confirmed \
+  ((can_mirror_confirm_ownership && is_mirror_answering) || has_majority(has_confirmed_read))
 #endif
 
 inline write_checkpoint() {

@@ -120,6 +120,9 @@ typedef Controller {
   bit is_logging;
   bit is_mirror_required;
   bit has_stale_read;
+#ifdef HAS_REPLACEMENTS
+  bit has_replaced_mirror;  // The mirror's process still answers, but another machine has its role.
+#endif
   unsigned commit_state : 2;
   unsigned observed_epoch : 3;
   unsigned connection : 2;  // The mirror connection from this controller.

@@ -114,7 +114,7 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
   record.set_current_owner(owner.name);
   record.set_owner_journal_id(owner.journal_id);
   record.set_takeover_epoch(owner.epoch);
-  record.clear_excluded_log_shelf_mask();
+  record.set_excluded_log_shelf_mask(adopted.excluded_log_shelf_mask() & owner.absent_shelf_mask);
   record.clear_adopted_epoch_ends();
   // An owner of a lower level would copy the field without updating it.
   if (supports_feature(adopted, Feature::kEpochEnds)) {

@@ -29,6 +29,7 @@ struct NewOwner {
   bool is_sync_enabled = false;  // The setting journal.sync.
   bool uses_local_logs = false;  // The setting journal.log.
   uint64_t local_log_id = 0;
+  uint32_t absent_shelf_mask = 0;  // Bit i is set if quorum shelf i is not reserved.
   bool has_lost_data = false;
   bool is_giveback_manual = false;
   std::string wrapped_pool_key;  // Empty unless the pool is new and encrypted.

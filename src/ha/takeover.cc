@@ -215,13 +215,13 @@ bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record
          decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
 }
 
-NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
+NewOwner describe_new_owner(const NodeContext& node, Ownership& ownership,
                             const proto::MailboxRecord& adopted, bool has_lost_data) {
   const Replica& replica = node.replica;
   const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
   NewOwner owner{.name = node.get_name(),
                  .controller_index = node.controller_index,
-                 .epoch = epoch,
+                 .epoch = ownership.get_epoch(),
                  .epoch_id = node.incarnation,
                  .journal_id = replica.journal.get_journal_id(),
                  .head = replica.get_ring().get_head(),
@@ -232,6 +232,10 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
                  .local_log_id = node.local_log.get_id(),
                  .has_lost_data = has_lost_data,
                  .is_giveback_manual = partner != nullptr && partner->is_giveback_manual()};
+  const ShelfStates shelves = ownership.get_shelf_states();
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (!shelves[index]) owner.absent_shelf_mask |= 1U << index;
+  }
   if (replica.is_indexed) owner.committed = replica.committed;
   owner.logged = find_logged_position(replica.get_ring(), adopted);
   // A pool gets its key before its first record.
@@ -420,8 +424,8 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("recover");
 
   // Step 5: become the owner.
-  proto::MailboxRecord record = make_ownership_record(
-      adopted, describe_new_owner(node, ownership.get_epoch(), adopted, has_lost_data));
+  proto::MailboxRecord record =
+      make_ownership_record(adopted, describe_new_owner(node, ownership, adopted, has_lost_data));
   if (adopted.epoch() == 0) set_default_log_location(node, mailbox.get_reservation(), record);
   if (request.resize_step == TakeoverRequest::ResizeStep::kSeal && has_only_empty_records(ring)) {
     status = co_await write_sealed_record(node, mailbox, record);

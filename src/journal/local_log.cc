@@ -51,6 +51,7 @@ LocalLog::LocalLog(Runtime& runtime, std::string path, JournalRing& ring, const 
       logger_(std::move(logger)),
       latency_(kMinLatencyTimeout),
       retry_timer_(runtime.create_timer([this] { start_writes(); })),
+      header_timer_(runtime.create_timer([this] { update_header_commit(); })),
       condition_(runtime) {}
 
 LocalLog::~LocalLog() {
@@ -108,6 +109,8 @@ void LocalLog::handle_header(const Result<ByteSpan>& block) {
   }
   is_header_loaded_ = true;
   header_ = stored;
+  // start() has preceded this read, and the stored position can be of an earlier pool.
+  if (is_header_outdated_) header_.committed = {};
   if (stored.magic != kLocalLogMagic || stored.crc != compute_log_header_crc(stored) ||
       stored.ring_size != ring_.get_capacity() || is_id_revoked_) {
     revoke_id();
@@ -163,8 +166,13 @@ void LocalLog::stop() {
 }
 
 void LocalLog::write_records(const JournalPosition& committed) {
-  if (committed.offset <= durable_offset_) committed_ = committed;
   if (!retry_timer_->is_pending()) start_writes();
+  record_commit(committed);
+}
+
+void LocalLog::record_commit(const JournalPosition& committed) {
+  if (committed.offset <= durable_offset_) committed_ = committed;
+  if (!header_timer_->is_pending()) update_header_commit();
 }
 
 void LocalLog::start_writes() {
@@ -174,6 +182,17 @@ void LocalLog::start_writes() {
     return;
   }
   if (header_.log_id == 0) return;
+  if (const Status status = file_->check_path(); !status) {
+    record_failure(status.error());
+    return;
+  }
+  // The next batch omits the record that ends at the tail, so only the header can show a recovery
+  // that the file is no copy from before that checkpoint.
+  if (batch_.pending_count == 0 &&
+      std::max(durable_offset_, header_.committed.offset) < ring_.get_tail().offset) {
+    header_.committed = ring_.get_tail();
+    is_header_outdated_ = true;
+  }
   if (is_header_outdated_) {
     if (!is_header_pending_) write_header();
     return;
@@ -182,11 +201,20 @@ void LocalLog::start_writes() {
       (durable_offset_ < ring_.get_head().offset || is_batch_needed_)) {
     write_batch();
   }
-  if (!is_header_pending_ && committed_.offset > header_.committed.offset &&
-      runtime_.get_wake_time() >= next_header_time_) {
-    header_.committed = committed_;
-    write_header();
+}
+
+void LocalLog::update_header_commit() {
+  if (!on_change_ || header_.log_id == 0 || is_header_pending_ || is_header_outdated_ ||
+      committed_.offset <= header_.committed.offset) {
+    return;
   }
+  if (const Duration delay = next_header_time_ - runtime_.get_wake_time();
+      delay > Duration::zero()) {
+    header_timer_->start(delay);
+    return;
+  }
+  header_.committed = committed_;
+  write_header();
 }
 
 void LocalLog::write_header() {
@@ -203,6 +231,8 @@ void LocalLog::write_header() {
       write_header();
     } else if (std::exchange(is_header_outdated_, false)) {
       start_writes();
+    } else {
+      update_header_commit();
     }
   });
 }

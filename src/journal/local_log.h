@@ -38,7 +38,8 @@ class LocalLog {
   [[nodiscard]] uint64_t get_id() const { return header_.log_id; }
   // Call if the file may hold records that no other copy continues.
   void revoke_id();
-  // A committed position up to which the file has held the records. It lags by a few batches.
+  // A committed position up to which the file has held every record that no checkpoint had freed.
+  // It lags by a few batches.
   [[nodiscard]] const JournalPosition& get_committed_position() const { return header_.committed; }
   // Reads whole blocks that do not wrap. Fails with kTimeout if the device does not answer.
   Task<Status> read_blocks(Duration timeout, uint64_t offset, MutableByteSpan destination);
@@ -49,6 +50,8 @@ class LocalLog {
   void stop();
   // Starts a batch with the new records, or adds them to the next one.
   void write_records(const JournalPosition& committed);
+  // Stores committed in the header within 10 ms, if the file holds it. Starts no batch.
+  void record_commit(const JournalPosition& committed);
 
   // The file holds every live record before this offset. 0 until the first batch is durable.
   [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
@@ -83,6 +86,7 @@ class LocalLog {
   void start_header_read();
   void handle_header(const Result<ByteSpan>& block);
   void start_writes();
+  void update_header_commit();
   void write_header();
   void write_batch();
   // Returns false if the log thread cannot open the file.
@@ -119,6 +123,7 @@ class LocalLog {
   std::string failure_;
   LatencyEstimator latency_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> header_timer_;
   Condition condition_;
   std::unique_ptr<DiskFile> file_;
   std::unique_ptr<DiskFile> thread_file_;  // A handle of file_ for the log thread.

@@ -58,6 +58,9 @@ class DiskFile {
   }
   // Fails if the file has been removed, replaced or truncated since it was opened.
   [[nodiscard]] virtual Status check_intact() const { return {}; }
+  // Fails while a restart would not find the file under its path, as after a rename. Does not
+  // block: the first call starts periodic checks, and each call returns the last result.
+  virtual Status check_path() { return {}; }
 };
 
 // A shared mapping of part of a file. Stores survive a process crash. After a power loss each page

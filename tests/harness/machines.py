@@ -1,6 +1,7 @@
 """Commands that run as on another machine, in their own UTS and mount namespaces."""
 
 import hashlib
+import subprocess
 import tempfile
 import uuid
 from pathlib import Path
@@ -8,9 +9,19 @@ from typing import Optional
 
 from harness.cluster import Cluster
 
+BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
+
 
 def make_machine_id(seed: str) -> str:
     return hashlib.sha256(seed.encode()).hexdigest()[:32]
+
+
+def change_boot_id(cluster: Cluster) -> None:
+    """Make later processes see a reboot. The caller must have a mount namespace of its own."""
+    path = cluster.directory / "boot_id"
+    path.write_text(f"{uuid.uuid4()}\n")
+    subprocess.run(["mount", "--bind", path, BOOT_ID_PATH], check=True)
+    cluster.resources.callback(subprocess.run, ["umount", BOOT_ID_PATH])
 
 
 def make_machine(view: Cluster, host_name: str, machine_id: Optional[str] = None,

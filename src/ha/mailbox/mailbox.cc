@@ -10,6 +10,10 @@
 namespace pairstore {
 namespace {
 
+// An ownership check waits this long for the reply to the previous one, which batches them.
+constexpr Duration kMaxCheckDelay = std::chrono::milliseconds(1);
+constexpr size_t kMaxPendingCheckCount = 32;  // Per shelf.
+
 proto::Reservation assign_next_epoch(proto::Reservation reservation, const NodeContext& node) {
   reservation.set_epoch(
       std::max(get_next_epoch(node.shelves), get_last_epoch_of_missing_history(node) + 1));
@@ -95,7 +99,8 @@ Mailbox::Mailbox(const NodeContext& node, proto::Reservation reservation, Callba
                        {.can_vote = std::bind_front(&Mailbox::can_vote, this),
                         .on_revert = [this](const Error& error) { callbacks_.on_failure(error); }}),
       heartbeat_timer_(runtime_, pool_.get_settings().detection.heartbeat_interval,
-                       [this] { send_heartbeat(); }) {}
+                       [this] { send_heartbeat(); }),
+      check_timer_(runtime_.create_timer([this] { send_overlapping_checks(); })) {}
 
 Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) {
   const Settings::Detection& settings = pool_.get_settings().detection;
@@ -211,9 +216,7 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
   record_.set_version(record_.version() + 1);
   for (size_t index = 0; index < kQuorumShelfCount; ++index) {
     auto& repair = repairs_[index];
-    // A boundary of this epoch was appended after recovery had found the journal's true end.
-    if (repair && !repair->record_version && record_.checkpoint().epoch() == record_.epoch() &&
-        record_.checkpoint().offset() > repair->journal_offset) {
+    if (repair && can_record_repair(index)) {
       repair->record_version = record_.version();
       record_log_disk_id(index);
       if (!reservation_.is_voting(index)) revoke_earlier_voters(index);
@@ -224,6 +227,16 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
   record_.SerializeToString(&encoded_record_);
   writes_.latest = record_.version();
   send_broadcast(writes_);
+}
+
+// A boundary of this epoch was appended after recovery had found the journal's true end. Without a
+// voting majority, only the shelves' original files can restore one, so those must stay valid.
+bool Mailbox::can_record_repair(size_t shelf_index) const {
+  const auto& repair = repairs_[shelf_index];
+  return repair && !repair->record_version &&
+         record_.checkpoint().epoch() == reservation_.get_epoch() &&
+         record_.checkpoint().offset() > repair->journal_offset &&
+         reservation_.has_voting_majority();
 }
 
 // The shelf may be a new machine, while a controller with an older cluster file still reaches the
@@ -262,6 +275,18 @@ bool Mailbox::is_shelf_complete(size_t shelf_index) const {
 void Mailbox::start_check(uint64_t check_id) {
   checks_.latest = check_id;
   send_broadcast(checks_);
+  if (get_majority_value(checks_.sent) < check_id && !check_timer_->is_pending()) {
+    check_timer_->start(kMaxCheckDelay);
+  }
+}
+
+// Otherwise a read would wait for up to two round trips of a slow network.
+void Mailbox::send_overlapping_checks() {
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (checks_.sent[index] < checks_.latest) {
+      send_broadcast_request(checks_, index, kMaxPendingCheckCount);
+    }
+  }
 }
 
 // A data shelf has no record that would show a later epoch, or a later state of this controller.
@@ -363,9 +388,14 @@ void Mailbox::send_broadcast(Broadcast& broadcast) {
   }
 }
 
-void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index) {
-  if (broadcast.is_pending[shelf_index] || !reservation_.is_voting(shelf_index)) return;
-  broadcast.is_pending[shelf_index] = true;
+void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index,
+                                     size_t max_pending_count) {
+  if (broadcast.pending_counts[shelf_index] >= max_pending_count ||
+      !reservation_.is_voting(shelf_index)) {
+    return;
+  }
+  ++broadcast.pending_counts[shelf_index];
+  broadcast.sent[shelf_index] = broadcast.latest;
   const bool is_write = &broadcast == &writes_;
   const std::array payload{is_write ? view_as_bytes(encoded_record_) : ByteSpan()};
   if (is_write) revert_detector_.record_mailbox_write(payload[0]);
@@ -373,7 +403,7 @@ void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index) {
       shelf_index,
       {.opcode = is_write ? ShelfOpcode::kWriteMailbox : ShelfOpcode::kCheckReservation}, payload,
       [this, &broadcast, shelf_index, number = broadcast.latest](const Result<ByteSpan>& reply) {
-        broadcast.is_pending[shelf_index] = false;
+        --broadcast.pending_counts[shelf_index];
         if (reply) {
           handle_acknowledgement(broadcast, shelf_index, number);
         } else {
@@ -384,7 +414,7 @@ void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index) {
 }
 
 void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number) {
-  broadcast.acknowledged[shelf_index] = number;
+  broadcast.acknowledged[shelf_index] = std::max(broadcast.acknowledged[shelf_index], number);
   const uint64_t previous =
       std::exchange(broadcast.confirmed, get_majority_value(broadcast.acknowledged));
   if (&broadcast == &writes_) {
@@ -438,6 +468,10 @@ void Mailbox::send_heartbeat() {
                               [](const Result<ByteSpan>& /*reply*/) {});
   }
   check_nonvoting_sessions();
+  // The majority may have returned after the repair's checkpoint.
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    if (can_record_repair(index)) update_record([](proto::MailboxRecord& /*record*/) {});
+  }
   for (size_t index = 0; index < kQuorumShelfCount; ++index) send_broadcast_request(checks_, index);
 }
 

@@ -60,12 +60,14 @@ class Mailbox {
   [[nodiscard]] ShelfReservation& get_reservation() { return reservation_; }
 
  private:
-  // Spreads an increasing number to the voting shelves, with one request outstanding at each.
+  // Spreads an increasing number to the voting shelves, with one request outstanding at each,
+  // besides those of send_overlapping_checks().
   struct Broadcast {
     uint64_t latest = 0;
     uint64_t confirmed = 0;
     std::array<uint64_t, kQuorumShelfCount> acknowledged{};
-    std::bitset<kQuorumShelfCount> is_pending;
+    std::array<uint64_t, kQuorumShelfCount> sent{};
+    std::array<size_t, kQuorumShelfCount> pending_counts{};
   };
 
   [[nodiscard]] bool is_newer_record_pending(const proto::MailboxRecord& record) const;
@@ -75,10 +77,13 @@ class Mailbox {
   void handle_shelf_change(size_t shelf_index);
   [[nodiscard]] bool can_vote(size_t shelf_index, const proto::ShelfState& state) const;
   Status evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
+  [[nodiscard]] bool can_record_repair(size_t shelf_index) const;
   void revoke_earlier_voters(size_t shelf_index);
   void record_log_disk_id(size_t shelf_index);
   void send_broadcast(Broadcast& broadcast);
-  void send_broadcast_request(Broadcast& broadcast, size_t shelf_index);
+  void send_overlapping_checks();
+  void send_broadcast_request(Broadcast& broadcast, size_t shelf_index,
+                              size_t max_pending_count = 1);
   void handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number);
   void grant_votes_to_repaired_shelves();
   void send_heartbeat();
@@ -112,6 +117,7 @@ class Mailbox {
   ShelfReservation reservation_;
   RevertDetector revert_detector_;
   PeriodicTimer heartbeat_timer_;
+  std::unique_ptr<Timer> check_timer_;
   std::array<Task<>, kMaxShelfCount> data_shelf_admissions_;
 };
 

@@ -65,6 +65,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       shelf_condition_(node.runtime) {
   const proto::MailboxRecord& record = mailbox_.get_record();
   apply_feature_level();
+  disk_log_.set_excluded_shelves(record.excluded_log_shelf_mask());
   is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
   are_local_logs_required_ = is_in_sync_durable_ && has_local_logs(record);
   if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
@@ -446,11 +447,21 @@ void Replicator::monitor_local_logs() {
   }
 }
 
+// While the disk log runs, a controller with an empty journal can take the pool from it, and the
+// process at the other end of the mirror connection would not notice that.
+bool Replicator::can_mirror_confirm_ownership() const {
+  return is_in_sync() && !disk_log_.is_running();
+}
+
 void Replicator::flush_records() {
   select_threads();
   if (std::exchange(is_check_requested_, false)) {
     ++started_check_id_;
-    if (!is_in_sync()) mailbox_.start_check(started_check_id_);
+    if (can_mirror_confirm_ownership()) {
+      mirror_check_id_ = started_check_id_;
+    } else {
+      mailbox_.start_check(started_check_id_);
+    }
   }
   send_records();
   if (is_mutation_enabled("mirror-wait")) advance_commit();
@@ -465,7 +476,7 @@ void Replicator::send_records() {
   }
   // Read first, so that a parity that is stored during this call is either sent or awaited.
   const bool is_parity_pending = ring_.get_stable_offset() < ring_.get_head().offset;
-  if (mirror_) mirror_->send_records(started_check_id_, get_committed_position());
+  if (mirror_) mirror_->send_records(mirror_check_id_, get_committed_position());
   node_.local_log.write_records(get_committed_position());
   if (!mirror_ || !is_parity_pending || std::exchange(is_parity_awaited_, true)) return;
   WorkerLoop& thread = *node_.log_threads.find_log_thread();
@@ -520,6 +531,7 @@ void Replicator::advance_commit() {
   }
   node_.replica.journal.set_acknowledged_position(std::max(committed, inherited_position_));
   record_commit(node_, mailbox_.get_record(), committed);
+  node_.local_log.record_commit(committed);
   if (kHasTestHooks) report_committed_requests(node_, previous_lsn, committed.lsn);
   callbacks_.on_progress();
 }
@@ -539,7 +551,7 @@ void Replicator::handle_tick() {
   }
   if (mirror_) {
     select_threads();
-    mirror_->send_records(started_check_id_, get_committed_position());
+    mirror_->send_records(mirror_check_id_, get_committed_position());
     mirror_->handle_tick(node_.get_settings().detection.heartbeat_interval,
                          node_.partner.get_stream_timeout());
   }

@@ -77,6 +77,7 @@ class Replicator final : public Replication {
   [[nodiscard]] uint64_t get_local_log_offset() const;
   void monitor_local_logs();
 
+  [[nodiscard]] bool can_mirror_confirm_ownership() const;
   void flush_records();
   void send_records();
   [[nodiscard]] const JournalPosition& get_flushed_position() const;
@@ -112,6 +113,7 @@ class Replicator final : public Replication {
   bool is_checkpoint_waiting_ = false;
   std::deque<JournalPosition> flushed_positions_;  // After the committed position.
   uint64_t started_check_id_ = 0;
+  uint64_t mirror_check_id_ = 0;  // The last check that the mirror may confirm.
   bool is_check_requested_ = false;
   bool is_parity_awaited_ = false;
   std::unique_ptr<Timer> flush_timer_;

@@ -50,12 +50,44 @@ Task<> copy_blocks_after_damage(Clock& clock, JournalCopy& log, uint64_t end_off
   }
 }
 
-void restore_journal_id(const NodeContext& node, const proto::MailboxRecord& record) {
-  record_probe("local_log.journal_id_restored");
+// False if the log can be a copy from before the checkpoint of record. A scan from there cannot
+// tell such a log from one without later records. Fails if the log cannot be read.
+Task<Result<bool>> check_log_reaches_checkpoint(LocalLog& log, const JournalCopy& log_copy,
+                                                const proto::MailboxRecord& record,
+                                                Duration timeout) {
+  const JournalPosition checkpoint = decode_position(record.checkpoint());
+  // The logs end at local_log_end, so they never had a later checkpoint.
+  if (!is_in_sync(record) && checkpoint.offset > record.local_log_end().offset()) co_return true;
+  if (log.get_committed_position() >= checkpoint) co_return true;
+  const std::optional<RecordHeader> next = log_copy.find_header(checkpoint.offset);
+  if (next && is_successor(*next, checkpoint)) co_return true;
+
+  // The header lags, so look for the checkpoint's boundary record, which has no payload.
+  const uint64_t offset = checkpoint.offset - sizeof(RecordHeader);
+  Bytes block(kBlockSize);
+  const Status status = co_await log.read_blocks(timeout, align_down(offset, kBlockSize), block);
+  if (!status) co_return forward_error(status);
+  ByteSpan bytes = ByteSpan(block).subspan(offset % kBlockSize);
+  const std::optional<RecordHeader> boundary = consume_struct<RecordHeader>(bytes);
+  const bool has_boundary = boundary && get_record_end(*boundary, offset) == checkpoint;
+  co_return has_boundary;
+}
+
+void restore_journal_id(const NodeContext& node, const proto::MailboxRecord& record,
+                        bool reaches_checkpoint) {
   JournalRegion& journal = node.replica.journal;
-  journal.set_acknowledged_position(
-      std::max({journal.get_ring().get_head(), get_logged_position(record),
-                node.local_log.get_committed_position()}));
+  JournalPosition acknowledged = node.local_log.get_committed_position();
+  if (reaches_checkpoint) {
+    record_probe("local_log.journal_id_restored");
+    acknowledged =
+        std::max({acknowledged, journal.get_ring().get_head(), get_logged_position(record)});
+  } else {
+    record_probe("local_log.precedes_checkpoint");
+    // The partner needs the ID to take the pool, so the journal gets it if
+    // check_journal_reaches_checkpoint() will refuse that journal itself.
+    if (!is_in_sync(record) || acknowledged.lsn == 0) return;
+  }
+  journal.set_acknowledged_position(acknowledged);
   if (!is_in_sync(record)) {
     journal.set_retained_journal_id(record.fallback().journal_ids(0));
   } else if (record.current_owner() == node.get_name()) {
@@ -125,8 +157,11 @@ Task<bool> restore_from_local_log(const NodeContext& node, const proto::MailboxR
       log_copy.has_unreadable_block(head_offset, head_offset + kMaxLocalRecordSize)) {
     co_return false;
   }
-  if (!has_id) restore_journal_id(node, record);
-  co_return true;
+  if (has_id) co_return true;
+  const Result<bool> reaches_checkpoint =
+      co_await check_log_reaches_checkpoint(log, log_copy, record, timeout);
+  if (reaches_checkpoint) restore_journal_id(node, record, *reaches_checkpoint);
+  co_return reaches_checkpoint.has_value();
 }
 
 std::optional<JournalPosition> find_partner_position(const NodeContext& node,

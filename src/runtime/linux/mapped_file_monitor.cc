@@ -23,7 +23,8 @@ auto get_file_id(const struct statx& attributes) {
 
 }  // namespace
 
-MappedFileMonitor::MappedFileMonitor(FileDescriptor file, std::string path, uint64_t end_offset)
+MappedFileMonitor::MappedFileMonitor(FileDescriptor file, std::string path,
+                                     std::optional<uint64_t> end_offset)
     : file_(std::move(file)),
       path_(std::move(path)),
       end_offset_(end_offset),
@@ -61,9 +62,10 @@ Status MappedFileMonitor::check_file() {
   if (get_file_id(named_attributes) != get_file_id(attributes)) {
     return make_error(ErrorCode::kIoError, "{} was replaced by another file", path_);
   }
-  if (S_ISREG(attributes.stx_mode) && attributes.stx_size < end_offset_) {
+  if (!end_offset_) return {};
+  if (S_ISREG(attributes.stx_mode) && attributes.stx_size < *end_offset_) {
     return make_error(ErrorCode::kIoError, "{} was truncated to {} bytes, but must have {}", path_,
-                      attributes.stx_size, end_offset_);
+                      attributes.stx_size, *end_offset_);
   }
   // This starts no writeback, and reports a failure of any page of the file.
   if (writeback_status_ && sync_file_range(file_.get(), 0, 1, SYNC_FILE_RANGE_WAIT_BEFORE) != 0 &&

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/error.h"
@@ -13,8 +14,9 @@ namespace pairstore {
 // on a thread of its own, because a failing file system can block any system call.
 class MappedFileMonitor {
  public:
-  // The mapping of file, which was opened from path, ends at end_offset.
-  MappedFileMonitor(FileDescriptor file, std::string path, uint64_t end_offset);
+  // The mapping of file, which was opened from path, ends at end_offset. Without end_offset, the
+  // file is not mapped, and only its path is checked.
+  MappedFileMonitor(FileDescriptor file, std::string path, std::optional<uint64_t> end_offset);
 
   // The result of the last check. Thread-safe.
   [[nodiscard]] Status get_status() const;
@@ -25,7 +27,7 @@ class MappedFileMonitor {
 
   FileDescriptor file_;
   std::string path_;
-  uint64_t end_offset_;
+  std::optional<uint64_t> end_offset_;
   Status writeback_status_;  // The kernel reports a failed writeback only once.
   mutable std::mutex mutex_;
   Status status_;

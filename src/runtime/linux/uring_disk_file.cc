@@ -12,6 +12,7 @@
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/file_allocation.h"
 #include "runtime/linux/files.h"
+#include "runtime/linux/mapped_file_monitor.h"
 #include "runtime/linux/transfer_progress.h"
 
 namespace pairstore {
@@ -149,6 +150,15 @@ class UringDiskFile final : public DiskFile, private EventSource {
 
   [[nodiscard]] Status check_intact() const override {
     return file_status_ ? check_file_intact(file_) : file_status_;
+  }
+
+  Status check_path() override {
+    if (!path_monitor_) {
+      FileDescriptor duplicate(fcntl(file_.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+      if (!duplicate.is_open()) return make_errno_error("duplicate the descriptor of", file_.path);
+      path_monitor_.emplace(std::move(duplicate), file_.path, /*end_offset=*/std::nullopt);
+    }
+    return path_monitor_->get_status();
   }
 
  private:
@@ -302,6 +312,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
   std::unique_ptr<Timer> completion_timer_;
   std::vector<std::unique_ptr<Operation>> delayed_operations_;  // They wait for retry_timer_.
   std::unique_ptr<Timer> retry_timer_;
+  std::optional<MappedFileMonitor> path_monitor_;
   LifetimeGuard lifetime_;
 };
 

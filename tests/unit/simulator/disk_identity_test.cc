@@ -84,6 +84,28 @@ TEST(MutationTest, MissingDataDisksLoseDataWithoutTheWaitForTheOriginals) {
       [](Scenario& scenario) { hide_disk_files(scenario, "data", /*kills_owner=*/false); });
 }
 
+// The checkpoint during the outage must not end the two repairs, which would outdate the originals.
+TEST(ScenarioTest, OneOfTwoMissingMailboxDisksCanReturnAfterACheckpoint) {
+  SimulatedCluster cluster;
+  World& world = cluster.get_world();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  PoolClient& client = cluster.add_client("host");
+  const VolumeId volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+  world.run_for(2s);
+  const StorageSnapshot original = copy_disk_files(cluster.get_shelf(0), "mailbox");
+  for (const size_t index : {0, 1}) {
+    SimulatedShelf& shelf = cluster.get_shelf(index);
+    shelf.kill();
+    shelf.get_storage().remove_file(shelf.get_disk_path("mailbox"));
+    shelf.start();
+  }
+  world.run_for(2s);
+  ASSERT_TRUE(world.run_task(write_volume(client, volume_id, 0, Bytes(kBlockSize, std::byte{1}))));
+  world.run_for(2s);
+  restart_with_old_files(cluster.get_shelf(0), original);
+  EXPECT_TRUE(cluster.wait_until_healthy());
+}
+
 TEST(ScenarioTest, FilesOfTwoShelvesCanReturnAfterAStartWithoutThem) {
   for (const std::string_view path_substring : {"", "data", "data0", "log", "mailbox"}) {
     for (const bool kills_owner : {false, true}) {

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "ha/ownership_record.h"
 #include "journal/journal_region.h"
+#include "manager/admin/pool_creation.h"
 #include "shelf/server/shelf_disk.h"
 #include "simulation/simulator/stored_records.h"
 #include "unit/simulator/scenario.h"
@@ -62,6 +63,20 @@ class LocalLogPair {
     EXPECT_TRUE(
         cluster.poll_until([&] { return read_newest_record(cluster).version() > version; }));
     world.run_for(5ms);
+  }
+
+  // A new owner starts a checkpoint. Returns directly after a shelf has stored its record.
+  void checkpoint_whole_journal() {
+    const uint64_t previous_lsn = read_newest_record(cluster).checkpoint().lsn();
+    EXPECT_TRUE(world.run_task(cluster.hand_over(cluster.find_owner().value())));
+    EXPECT_TRUE(world.run_until(
+        [&] {
+          const proto::MailboxRecord record = read_newest_record(cluster);
+          return record.checkpoint().lsn() > previous_lsn &&
+                 record.checkpoint().lsn() == record.committed().lsn();
+        },
+        10s));
+    EXPECT_TRUE(uses_local_logs());
   }
 
   Storage& get_storage(size_t index) {
@@ -316,6 +331,100 @@ TEST(LocalLogTest, TheHeaderShowsThatADamagedRecordWasCommitted) {
   pair.start_controllers();
   EXPECT_FALSE(pair.wait_for_owner());
   EXPECT_THAT(pair.owner.get_status().takeover_obstacle(), testing::HasSubstr("is damaged at LSN"));
+}
+
+// No later request or heartbeat starts the header's write.
+TEST(LocalLogTest, TheHeaderHasTheLastCommitOfAQuietPoolAfter10Milliseconds) {
+  LocalLogPair pair;
+  pair.wait_for_mailbox_write();
+  pair.write_blocks(2);
+  pair.world.run_for(11ms);
+  pair.cut_site_power();
+  for (size_t index = 0; index < kControllerCount; ++index) pair.damage_log(index, 2);
+  pair.start_controllers();
+  EXPECT_FALSE(pair.wait_for_owner());
+  EXPECT_THAT(pair.owner.get_status().takeover_obstacle(), testing::HasSubstr("is damaged at LSN"));
+}
+
+// The mailbox has no position after the checkpoint that the copies could be seen to lack.
+TEST(LocalLogTest, ACopyFromBeforeTheCheckpointDoesNotTakeThePoolAfterABoot) {
+  for (const std::vector<size_t>& restored_indexes :
+       std::vector<std::vector<size_t>>{{0}, {1}, {0, 1}}) {
+    LocalLogPair pair;
+    const std::array copies{pair.get_storage(0).take_snapshot(),
+                            pair.get_storage(1).take_snapshot()};
+    pair.write_blocks(10);
+    pair.checkpoint_whole_journal();
+    pair.world.run_for(1s);
+    pair.write_blocks(1);
+    pair.cut_site_power();
+    const proto::MailboxRecord record = read_newest_record(pair.cluster);
+    ASSERT_EQ(record.committed().lsn(), record.checkpoint().lsn());
+    for (const size_t index : restored_indexes) {
+      pair.get_storage(index).restore_snapshot(copies.at(index));
+    }
+    pair.start_controllers();
+    if (restored_indexes.size() == 1) {
+      EXPECT_EQ(pair.count_lost_writes(), 0);
+      continue;
+    }
+    EXPECT_FALSE(pair.wait_for_owner());
+    EXPECT_FALSE(pair.world.run_task(pair.cluster.take_over_from_disk_log(0)));
+    EXPECT_THAT(pair.owner.get_status().takeover_obstacle(),
+                testing::HasSubstr("before the checkpoint"));
+  }
+}
+
+TEST(LocalLogTest, ALogWhoseHeaderLagsBehindTheCheckpointIsNoOldCopy) {
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    LocalLogPair pair;
+    const std::string path = get_local_log_path(pair.cluster.get_pool(), index);
+    const Bytes header = pair.get_storage(index).get_file(path).read_bytes(0, kBlockSize);
+    pair.write_blocks(10);
+    pair.checkpoint_whole_journal();
+    pair.world.run_for(1s);
+    pair.cut_site_power();
+    pair.get_storage(index).get_file(path).overwrite_bytes(0, header);
+    ASSERT_TRUE(pair.cluster.start_without_partner(index));
+    EXPECT_EQ(pair.count_lost_writes(), 0);
+  }
+}
+
+TEST(LocalLogTest, ARecreatedPoolIgnoresTheCommittedPositionOfItsPredecessor) {
+  LocalLogPair pair;
+  pair.write_blocks(100);
+  pair.world.run_for(1s);
+  for (size_t index = 0; index < kControllerCount; ++index) pair.cut_power(index);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    pair.cluster.get_shelf(index).power_off();
+    pair.cluster.get_shelf(index).get_storage().remove_all_files();
+    pair.cluster.get_shelf(index).power_on();
+  }
+  pair.start_controllers();
+  pair.world.run_for(5s);
+  ASSERT_TRUE(
+      pair.world.run_task(create_pool(pair.cluster.get_operator_process(), pair.cluster.get_pool(),
+                                      /*is_new_cluster=*/false, 5s)));
+  ASSERT_TRUE(pair.wait_for_local_logs());
+  pair.cut_site_power();
+  pair.start_controllers();
+  EXPECT_TRUE(pair.wait_for_owner()) << pair.owner.get_status().takeover_obstacle();
+}
+
+TEST(LocalLogTest, ATakeoverKeepsAnAbsentShelfExcluded) {
+  LocalLogPair pair;
+  pair.cluster.get_shelf(2).power_off();
+  pair.world.run_for(5s);
+  pair.write_blocks(10);
+  pair.world.run_for(1s);
+  const uint64_t& count = get_test_hooks().probe_counts["takeover.serving"] = 0;
+  pair.cut_power(0);
+  ASSERT_TRUE(pair.world.run_until([&] { return count > 0; }, 10s));
+  pair.world.run_for(20ms);
+  pair.cut_power(1);
+  EXPECT_EQ(read_newest_record(pair.cluster).excluded_log_shelf_mask(), 1U << 2U);
+  pair.start_controllers();
+  EXPECT_EQ(pair.count_lost_writes(), 0);
 }
 
 // Returns the writes that are lost if the mirror's files are from before the last one, and the

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "runtime/periodic_timer.h"
 #include "unit/runtime/linux/runtime_fixture.h"
 
 namespace pairstore {
@@ -94,6 +95,20 @@ TEST_F(FileSystemTest, WriteToARemovedFileFails) {
   const Status status = write_block(0);
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("removed"));
+}
+
+TEST_F(FileSystemTest, PathCheckFailsWhileTheFileIsRenamed) {
+  // The monitor's thread does not wake the loop.
+  const PeriodicTimer timer(*runtime_, std::chrono::milliseconds(10), [] {});
+  EXPECT_TRUE(file_->check_path());
+  std::filesystem::rename(path_, path_ + ".1");
+  const auto replacement = runtime_->open_disk_file(path_, kBlockSize).value();
+  ASSERT_TRUE(run_until([&] {
+    const Status status = file_->check_path();
+    return !status && status.error().message.contains("was replaced by another file");
+  }));
+  std::filesystem::rename(path_ + ".1", path_);
+  EXPECT_TRUE(run_until([&] { return file_->check_path().has_value(); }));
 }
 
 TEST_F(FileSystemTest, TruncatedFileStaysFailedAndKeepsAWrongSize) {
