@@ -38,7 +38,8 @@ Duration HandoverPolicy::ConditionTimer::update(bool condition, const NodeContex
 }
 
 void HandoverPolicy::handle_serving_start() {
-  without_veto_ = without_hosts_ = without_shelves_ = with_stalled_host_ = ConditionTimer();
+  without_veto_ = without_hosts_ = without_shelves_ = without_data_shelves_ = with_stalled_host_ =
+      ConditionTimer();
   if (const auto giveback_time = std::exchange(last_giveback_time_, std::nullopt)) {
     const bool is_repeated_failure =
         node_.runtime.get_time() - *giveback_time <
@@ -118,6 +119,14 @@ Status HandoverPolicy::check_partner(Ownership& ownership) const {
                     partner_name);
 }
 
+std::optional<size_t> HandoverPolicy::find_unreachable_required_shelf(Ownership& ownership) const {
+  const ShelfReservation& reservation = ownership.get_mailbox().get_reservation();
+  // Without that majority, should_abandon_pool() applies.
+  if (!reservation.has_voting_majority()) return std::nullopt;
+  return find_missing_shelf(node_.pool, ownership.get_mailbox().get_record(),
+                            std::bind_front(&ShelfReservation::get_shelf_state, &reservation));
+}
+
 std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& ownership) {
   const Settings& settings = node_.get_settings();
   const PathTable& paths = hosts_.get_paths();
@@ -135,7 +144,18 @@ std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& owner
       settings.detection.peer_timeout + 3 * settings.detection.heartbeat_interval;
   const Duration stall_duration =
       with_stalled_host_.update(is_partner_ready && stalled_host_name.has_value(), node_);
+  // A partner that can take the pool reaches every required shelf.
+  const std::optional<size_t> shelf_index =
+      is_partner_ready ? find_unreachable_required_shelf(ownership) : std::nullopt;
+  const Duration shelf_outage_duration =
+      without_data_shelves_.update(shelf_index.has_value(), node_);
   if (!is_allowed) return std::nullopt;
+  // The partner notices within that timeout if it has lost the shelf too.
+  if (shelf_index && shelf_outage_duration > settings.detection.shelf_timeout) {
+    record_probe("handover.required_shelf_cut_off");
+    return fmt::format("only {} reaches {}", node_.get_partner_name(),
+                       node_.shelves[*shelf_index]->get_name());
+  }
   if (!node_.health.get_journal_failure().empty()) {
     record_probe("handover.journal_failed");
     return "the journal has failed";

@@ -31,6 +31,8 @@ class HandoverPolicy {
  private:
   [[nodiscard]] Status check_partner(Ownership& ownership) const;
   [[nodiscard]] Status check_host_paths() const;
+  // Returns a shelf that the owner does not reach, and without which it cannot read all stripes.
+  [[nodiscard]] std::optional<size_t> find_unreachable_required_shelf(Ownership& ownership) const;
   // A handover discards the running checkpoint. Fails if hosts would then wait for journal space.
   [[nodiscard]] Status check_checkpoint(Ownership& ownership) const;
 
@@ -51,6 +53,7 @@ class HandoverPolicy {
   ConditionTimer without_veto_;
   ConditionTimer without_hosts_;
   ConditionTimer without_shelves_;
+  ConditionTimer without_data_shelves_;
   ConditionTimer with_stalled_host_;
   int giveback_backoff_factor_ = 1;
   std::optional<TimePoint> last_giveback_time_;

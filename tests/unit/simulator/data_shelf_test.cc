@@ -54,6 +54,22 @@ TEST_F(DataShelfTest, PartnerThatReachesOnlyTheVotersIsNotReady) {
   expect_no_violation();
 }
 
+TEST_F(DataShelfTest, OwnerThatReachesOnlyTheVotersHandsThePoolOver) {
+  set_paths_cut(owner, {3, 4}, true);
+  EXPECT_TRUE(cluster.poll_until([&] { return cluster.find_owner() == 1; }, 8s));
+  expect_no_violation();
+}
+
+TEST_F(DataShelfTest, OwnerKeepsThePoolIfBothControllersLoseTwoDataShelves) {
+  const Epoch epoch = owner.get_status().record().epoch();
+  set_paths_cut(owner, {3, 4}, true);
+  set_paths_cut(partner, {3, 4}, true);
+  world.run_for(10s);
+  EXPECT_EQ(owner.get_status().record().epoch(), epoch);
+  EXPECT_TRUE(owner.get_status().is_serving());
+  expect_no_violation();
+}
+
 TEST_F(DataShelfTest, RolledBackDataShelfIsRebuilt) {
   SimulatedShelf& shelf = cluster.get_shelf(3);
   const StorageSnapshot images = copy_disk_files(shelf, "");
