@@ -56,6 +56,13 @@ void FuzzCluster::start_pair() {
   }
 }
 
+void FuzzCluster::set_owner_isolated(bool is_isolated) {
+  for (simulation::Machine& machine : world_.get_machines()) {
+    if (&machine == &host_.get_machine() || &machine == &owner_.get_machine()) continue;
+    world_.get_network().set_two_way_cut(owner_.get_machine(), machine, is_isolated);
+  }
+}
+
 void FuzzCluster::deliver_messages(std::span<const ByteSpan> messages,
                                    absl::FunctionRef<void(ByteSpan)> send) {
   for (const ByteSpan message : messages) {

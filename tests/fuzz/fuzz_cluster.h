@@ -23,6 +23,8 @@ class FuzzCluster {
   // Returns once controller 0 owns the pool, the mirror is in sync and the volume exists.
   void start_pair();
   void kill_owner() { owner_.kill(); }
+  // Cuts the owner off from every machine but the host, or restores its links.
+  void set_owner_isolated(bool is_isolated);
 
   // Calls send for each message, and lets the receiver finish all the work that they cause.
   void deliver_messages(std::span<const ByteSpan> messages, absl::FunctionRef<void(ByteSpan)> send);

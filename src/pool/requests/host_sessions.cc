@@ -88,8 +88,11 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
 
 void HostSessions::bind_connection(const RequestContext& context, ByteSpan payload) {
   const Status status = bindings_.bind_connection(context, payload);
-  // A refusal must precede those of the following requests, which the client would retry.
-  replies_.send_immediate_reply(context, status ? Result<ByteSpan>() : forward_error(status));
+  if (status) {
+    replies_.send_immediate_reply(context, Result<ByteSpan>());
+  } else {
+    replies_.send_binding_error(context, status.error());
+  }
 }
 
 bool HostSessions::begin_writer_rules() {

@@ -64,6 +64,10 @@ void ReplyQueue::send_read_reply(const RequestContext& context, Result<ByteSpan>
   hold_read_reply(reply, required_offset);
 }
 
+void ReplyQueue::send_binding_error(const RequestContext& context, const Error& error) {
+  send_read_reply(context, std::unexpected(error), /*required_offset=*/0);
+}
+
 void ReplyQueue::send_immediate_reply(const RequestContext& context,
                                       const Result<ByteSpan>& result) {
   on_reply_(context);

@@ -124,6 +124,11 @@ class ReplyQueue {
     return sink_.find_thread_sink(thread_index);
   }
 
+  // For a refused binding, and for a request on an unbound connection. A reverted owner has old
+  // bindings, so these wait for an ownership check. They keep their order: the client must get the
+  // refusal before the errors of the following requests, which it would retry.
+  void send_binding_error(const RequestContext& context, const Error& error);
+
   // For an error that reveals nothing about the pool's state, and that leaves no record.
   void send_immediate_reply(const RequestContext& context, const Result<ByteSpan>& result);
 

@@ -77,7 +77,7 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
     return true;
   }
   if (const Status status = sessions_.get_bindings().check_connection(context); !status) {
-    replies_.send_immediate_reply(context, forward_error(status));
+    replies_.send_binding_error(context, status.error());
     return true;
   }
   const std::optional<ErrorCode> code = *original;

@@ -1,3 +1,4 @@
+#include "runtime/condition.h"
 #include "unit/pool/access/access_fixture.h"
 
 namespace pairstore {
@@ -82,6 +83,25 @@ TEST_F(MemoryCloneTest, CloneIsRefusedOnceItsOriginalHasWritten) {
   EXPECT_EQ(send_write(clone, *clone_connection), kUnavailable);
   EXPECT_EQ(bind_connection(clone, *connect_to(0)), kFenced);
   EXPECT_EQ(send_write(original_, *connection), kOk);
+}
+
+// An owner that was reverted with its memory has old bindings, and its ownership checks fail.
+TEST_F(MemoryCloneTest, OwnerThatCannotConfirmItsOwnershipRefusesNoBinding) {
+  const auto connection = start_original();
+  const auto next_connection = connect_to(0);
+  proto::ConnectionBinding binding;
+  binding.set_token(++token_count_);
+  const std::string payload = binding.SerializeAsString();
+  const HostRequest request{.client_id = original_.client_id,
+                            .opcode = HostOpcode::kBindConnection};
+  cluster_.set_owner_isolated(true);
+  next_connection->connection->send_frame(FrameType::kHostRequest,
+                                          {view_struct_bytes(request), view_as_bytes(payload)});
+  cluster_.run_task(sleep_for(cluster_.get_runtime(), std::chrono::milliseconds(100)));
+  EXPECT_EQ(next_connection->result, std::nullopt);
+  cluster_.set_owner_isolated(false);
+  cluster_.run_until([&] { return next_connection->result.has_value(); });
+  EXPECT_EQ(next_connection->result, kFenced);
 }
 
 TEST_F(MemoryCloneTest, OriginalIsRefusedOnceItsCloneHasWrittenAlsoAfterATakeover) {
