@@ -11,10 +11,21 @@
 namespace pairstore {
 namespace {
 
+constexpr uint64_t kMinFreeBytesAfterLogs = 4 * kMiB;  // For the controller's other files.
+
 Logger make_pool_logger(const Coordinator::Options& options) {
   const std::string& name = options.pool.get_pair().controllers[options.controller_index].name;
   return Logger(name + " " + options.pool.get_pool().name, &options.events)
       .make_event_logger("ownership");
+}
+
+// True if this pool's local log leaves room for the journal regions and logs of the later pools.
+bool has_space_for_logs(const Coordinator::Options& options) {
+  const PairConfig& pair = options.pool.get_pair();
+  const uint64_t later_pool_count = pair.pools.size() - options.pool.pool_index - 1;
+  const uint64_t required_bytes = ((2 * later_pool_count) + 1) * pair.get_journal_region_size();
+  return options.runtime.get_free_bytes(pair.controllers[options.controller_index].directory) >=
+         required_bytes + kMinFreeBytesAfterLogs;
 }
 
 }  // namespace
@@ -80,10 +91,10 @@ Coordinator::Coordinator(const Options& options)
       commit_timer_(options.runtime, options.pool.get_settings().detection.heartbeat_interval,
                     [this] { update_commit_time(); }),
       task_(run_roles()) {
-  // Without a mailbox record, only a new journal shows that the pool may be new.
-  if (node_.get_settings().journal.uses_local_logs(replica_.journal.get_pool_uuid().is_nil())) {
-    local_log_.allocate_file();
-  }
+  // Without a mailbox record, only a new journal shows that the pool may be new. It can also be
+  // that of a replacement, whose pools never use the log.
+  const bool may_be_new = replica_.journal.get_pool_uuid().is_nil() && has_space_for_logs(options);
+  if (node_.get_settings().journal.uses_local_logs(may_be_new)) local_log_.allocate_file();
 }
 
 Status Coordinator::start_log_threads(size_t thread_count) {

@@ -9,12 +9,15 @@
 #include <array>
 #include <filesystem>
 
+#include "runtime/linux/disk_space.h"
+
 namespace pairstore {
 namespace {
 
 constexpr int kLayoutVersion = 1;
 constexpr size_t kMaxLoopCount = 1024;
 constexpr size_t kCacheLineSize = 64;
+constexpr uint64_t kLinkReserveSize = kMiB;
 
 std::string get_link_path(const std::string& node_directory) { return node_directory + "/status"; }
 
@@ -31,6 +34,23 @@ Result<std::string> make_memfd_name(const std::string& node_directory) {
 
 std::string get_descriptor_path(const FileDescriptor& file) {
   return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
+}
+
+// XFS refuses even a symbolic link without free blocks, so a file reserves some for the next start.
+Status create_link(const std::string& target_path, const std::string& link_path) {
+  const std::string reserve_path = link_path + ".reserve";
+  int result = symlink(target_path.c_str(), link_path.c_str());
+  if (result != 0 && errno == ENOSPC) {
+    std::error_code ignored_error;
+    std::filesystem::resize_file(reserve_path, 0, ignored_error);
+    result = symlink(target_path.c_str(), link_path.c_str());
+  }
+  if (result != 0) return make_errno_error("create", link_path);
+  // The link may have taken a part of the space.
+  for (uint64_t size = kLinkReserveSize; size >= kBlockSize; size /= 2) {
+    if (try_allocate_file(reserve_path, size)) break;
+  }
+  return {};
 }
 
 void initialize_robust_mutex(pthread_mutex_t& mutex) {
@@ -91,9 +111,7 @@ Result<std::unique_ptr<StatusPage>> StatusPage::publish(const std::string& node_
 
   const std::string target_path = get_descriptor_path(file);
   (*page)->published_file_ = std::move(file);
-  if (symlink(target_path.c_str(), link_path.c_str()) != 0) {
-    return make_errno_error("create", link_path);
-  }
+  if (Status status = create_link(target_path, link_path); !status) return forward_error(status);
   return page;
 }
 
