@@ -31,6 +31,12 @@ auto get_round_key(const proto::SpeedReport& report) {
                     report.send().requested(), report.receive().requested());
 }
 
+bool has_outage(const PartnerMonitor& partner) {
+  const std::optional<proto::PeerStatus>& status = partner.get_status();
+  return partner.is_loop_hang_reported() ||
+         (status && status->role() == proto::PeerStatus::ROLE_STANDBY && !status->has_mailbox());
+}
+
 void update_shared_count(std::atomic<size_t>& count, bool& is_counted, bool should_count) {
   if (should_count && !is_counted) ++count;
   if (!should_count && is_counted) --count;
@@ -70,7 +76,7 @@ Task<> SpeedMonitor::sample_delays() {
     const TimePoint start_time = runtime.get_time();
     co_await sleep_for(runtime, interval);
     wakeup_delays[sample_index % kDelaySampleCount] = runtime.get_time() - start_time - interval;
-    if (node_.partner.is_loop_hang_reported()) partner_hang_time_ = runtime.get_time();
+    if (has_outage(node_.partner)) partner_outage_time_ = runtime.get_time();
     delays <<= 1;
     if (node_.has_traffic()) {
       const uint64_t offset = node_.get_head_offset();
@@ -232,7 +238,9 @@ void SpeedMonitor::evaluate_round(const proto::SpeedReport& partner) {
 void SpeedMonitor::evaluate_comparison(const proto::SpeedReport& partner) {
   const TimePoint now = node_.runtime.get_time();
   // A hang stops the partner's probes too. It would follow the pool, so HangBackoff decides on it.
-  if (!impairment_.is_active() && partner_hang_time_ && now - *partner_hang_time_ < kRoundTimeout) {
+  // So does a cut from the shelves, after whose end a verdict would keep the mirror stale.
+  if (!impairment_.is_active() && partner_outage_time_ &&
+      now - *partner_outage_time_ < kRoundTimeout) {
     end_verdict();
     return;
   }

@@ -93,7 +93,8 @@ class SpeedMonitor {
   Dependencies node_;
   uint64_t partner_incarnation_ = 0;
   TimePoint partner_start_time_;  // When this pool first heard from partner_incarnation_.
-  std::optional<TimePoint> partner_hang_time_;  // When a hang of its loops was last reported.
+  // When it last had a hang of its loops, or no shelf majority.
+  std::optional<TimePoint> partner_outage_time_;
 
   // The rest is for the first pool.
   UsageMeter usage_;

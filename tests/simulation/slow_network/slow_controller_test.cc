@@ -130,6 +130,19 @@ TEST_F(SlowControllerTest, AnOwnerThatSlowsDownDuringAnOverloadIsFoundInTime) {
   EXPECT_GT(rate, 0.9 * measure_write_rate(5s));
 }
 
+// A verdict would keep the mirror stale for long after the outage.
+TEST_F(SlowControllerTest, APartnerWithoutShelvesIsNotFoundSlow) {
+  for (size_t index = 0; index < kControllerCount; ++index) set_send_rate(index, kSlowPathRate);
+  for (size_t index = 0; index < kQuorumShelfCount; ++index) {
+    world_.get_network().set_two_way_cut(cluster_.get_controller(1).get_machine(),
+                                         cluster_.get_shelf(index).get_machine(), true);
+  }
+  start_writers();
+  world_.run_for(15s);
+  EXPECT_GT(count_probe("speed.probed"), 0);
+  EXPECT_EQ(count_probe("speed.partner_is_slow"), 0);
+}
+
 TEST_F(SlowControllerTest, AControllerThatReturnsSlowGetsNoResync) {
   set_send_rate(0, kSlowPathRate / 5);
   set_send_rate(1, kSlowPathRate);
