@@ -21,7 +21,7 @@ def change_boot_id(cluster: Cluster) -> None:
     path = cluster.directory / "boot_id"
     path.write_text(f"{uuid.uuid4()}\n")
     subprocess.run(["mount", "--bind", path, BOOT_ID_PATH], check=True)
-    cluster.resources.callback(subprocess.run, ["umount", BOOT_ID_PATH])
+    cluster.resources.callback(subprocess.call, ["umount", BOOT_ID_PATH])
 
 
 def make_machine(view: Cluster, host_name: str, machine_id: Optional[str] = None,
