@@ -161,6 +161,14 @@ class VolumeClient final : public MoveFollowingClient {
       if (status) co_return !follower.has_used(address);
       if (status.error().code != ErrorCode::kNotFound) co_return forward_error(status);
     }
+    // A deletion ends the claim, and an undeletion forgets which processes were fenced.
+    if (is_attached_ && !get_statistics().has_failed) {
+      co_return make_error(
+          ErrorCode::kReservationConflict,
+          "volume '{}' was deleted after this process had attached it for writing; "
+          "attach again from a new process",
+          expected_.name);
+    }
     co_return false;
   }
 

@@ -69,10 +69,12 @@ class WorkerGroup final : public nbd::ConnectionServer {
 
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 nbd::NegotiatedExport negotiated) override {
-    DetachedStream detached = detach_stream(std::move(stream));
     Export& volume = exports_[negotiated.export_index];
-    auto siblings = volume.sockets->add_socket(detached.socket);
+    // The detachment sends the handshake's last reply, after which the client can write and close.
+    auto siblings =
+        volume.sockets->add_socket(dynamic_cast<TransportStream&>(*stream).get_socket());
     if (!siblings) co_return forward_error(siblings);
+    DetachedStream detached = detach_stream(std::move(stream));
     negotiated.siblings = std::move(*siblings);
     Route* route = &select_route(negotiated.export_index);
     ++route->connection_count;

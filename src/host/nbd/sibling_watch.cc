@@ -38,6 +38,13 @@ bool SiblingWatch::has_ending_sibling() const {
   return !order_->ended_ids_.empty() && order_->ended_ids_.front() != id_;
 }
 
+bool SiblingWatch::has_reported_hangup() const {
+  if (order_->connection_count_ <= 1) return false;
+  const std::scoped_lock lock(order_->mutex_);
+  const auto entry = order_->connections_.find(id_);
+  return entry != order_->connections_.end() && entry->second.has_hung_up;
+}
+
 void SiblingWatch::record_stop() {
   const std::scoped_lock lock(order_->mutex_);
   order_->collect_hangups();

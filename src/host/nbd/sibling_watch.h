@@ -63,6 +63,9 @@ class SiblingWatch {
   [[nodiscard]] bool has_ending_sibling() const;
   // True if the client has closed this connection or shut it down, so that its input is complete.
   [[nodiscard]] bool has_hung_up() const { return get_connection().has_hung_up; }
+  // The same, as of the last has_ending_sibling(), and false without siblings. Needs no system
+  // call.
+  [[nodiscard]] bool has_reported_hangup() const;
   // True if that preceded a call of ConnectionOrder::record_resumption().
   [[nodiscard]] bool is_superseded() const { return get_connection().is_superseded; }
   // Returns a copy of the input that the connection's stream has yet to receive.

@@ -76,11 +76,15 @@ void Transmission::disconnect_client() {
   if (stream_) handle_close({ErrorCode::kCancelled, "the gateway is stopping"});
 }
 
-void Transmission::handle_write_resumption() {
+bool Transmission::has_disconnect_request() const {
   DisconnectScanner scanner = scanner_;
   scanner.scan_input(negotiated_.siblings->peek_input());
+  return scanner.has_disconnect_request();
+}
+
+void Transmission::handle_write_resumption() {
   const bool has_violated_protocol = !status_ && status_.error().code == ErrorCode::kProtocolError;
-  if (!stream_ || has_violated_protocol || scanner.has_disconnect_request() ||
+  if (!stream_ || has_violated_protocol || has_disconnect_request() ||
       negotiated_.siblings->has_hung_up()) {
     cancel_writes();
   }
@@ -113,6 +117,11 @@ void Transmission::stop_reading() {
 size_t Transmission::handle_data(ByteSpan data) {
   scanner_.scan_input(data.subspan(unconsumed_size_));
   check_siblings();
+  // The end of the input would cancel these writes too, but the pool may have applied them by then.
+  if (!are_writes_cancelled_ && negotiated_.siblings->has_reported_hangup() &&
+      !has_disconnect_request()) {
+    cancel_writes();
+  }
   ByteSpan remaining = data;
   while (true) {
     if (state_ == State::kReadingPayload) consume_payload(remaining);

@@ -35,6 +35,8 @@ class Transmission final : private StreamHandler {
 
  private:
   void stop_reading();
+  // Also looks at the input that the stream has yet to receive.
+  [[nodiscard]] bool has_disconnect_request() const;
   void cancel_writes();
 
   enum class State : uint8_t {

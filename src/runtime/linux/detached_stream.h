@@ -35,6 +35,7 @@ class TransportStream : public DetachableStream {
  public:
   // Like send(), for size bytes that fill_bytes writes. It is not called after the end.
   virtual void send_in_place(size_t size, absl::FunctionRef<void(MutableByteSpan)> fill_bytes) = 0;
+  [[nodiscard]] virtual const FileDescriptor& get_socket() const = 0;
 };
 
 // stream is an open connection of a UringRuntime. Must not be called from its handle_data().

@@ -53,6 +53,8 @@ class SocketStream final : public TransportStream, private EventSource {
     return start_watching(socket_.get(), EPOLLIN);
   }
 
+  [[nodiscard]] const FileDescriptor& get_socket() const override { return socket_; }
+
   DetachedStream detach() override {
     PAIRSTORE_CHECK(state_ == State::kConnected);
     // The end of a handshake must not wait for the loop that resumes the stream.

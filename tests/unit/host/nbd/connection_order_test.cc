@@ -80,6 +80,17 @@ TEST_F(ConnectionOrderTest, ResumptionCancelsTheUnreadWritesOfAConnectionThatHas
   EXPECT_TRUE(client.is_closed);
 }
 
+TEST_F(ConnectionOrderTest, UnreadWriteOfAClosedConnectionIsDropped) {
+  RawClient& closed = open_export();
+  open_export();
+  closed.send_request(Command::kWrite, 512);
+  ASSERT_EQ(count_requests(), 1);
+  pool_.requests[0](Status());
+  order_->hangup_ids = {1};
+  closed.send_request(Command::kWrite, 512);
+  EXPECT_EQ(count_requests(), 1);
+}
+
 TEST(DisconnectScannerTest, SkipsPayloadsInInputOfAnyPieces) {
   const RequestHeader disconnect{.command = Command::kDisconnect};
   const RequestHeader write{.command = Command::kWrite, .length = sizeof(disconnect)};
