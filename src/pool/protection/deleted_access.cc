@@ -146,6 +146,7 @@ class DeletedAccessEditor {
     }
     claims_.save_volume(kVolumeId, /*includes_client_ids=*/true, access);
     access.set_has_same_controllers(stored.has_same_controllers());
+    if (stored.has_target_identity()) *access.mutable_target_identity() = stored.target_identity();
     if (stored.has_persistent_reservation()) {
       *access.mutable_persistent_reservation() = stored.persistent_reservation();
     }

@@ -87,7 +87,10 @@ Status ProtectionTable::undelete_volume(const proto::ProtectionCommand::Undelete
   if (Status status = catalog_.undelete_volume(volume_id, command, follows_data_loss); !status) {
     return status;
   }
-  if (catalog_.is_strict() && *replication) {
+  // A member that was deleted later had been removed from the replication, whose destination has
+  // kept its copy as an ordinary volume.
+  if (catalog_.is_strict() && *replication &&
+      deletion.unix_milliseconds() <= (*replication)->start_unix_milliseconds()) {
     catalog_.update_protection(volume_id, [&replication](proto::VolumeProtection& protection) {
       *protection.mutable_replication() = **replication;
     });
