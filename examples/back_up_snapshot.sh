@@ -40,9 +40,10 @@ get_bitmap_name() {
   awk -v name="$1" '$1 == "export" && $2 == name { print "snapshot-" $3 }' "$socket.exports"
 }
 
-# Succeeds if the image of snapshot $1 has its UUID, or else its contents.
+# Succeeds if the image of snapshot $1 has all its backing files, and its UUID, or else its contents.
 has_matching_image() {
   local image_file=$directory/$1.qcow2 description
+  qemu-img info -U -f qcow2 --backing-chain "$image_file" >/dev/null || return
   description=$(qemu-img info -U -f qcow2 --output=json "$image_file") || return
   [[ $description == *"\"$(get_bitmap_name "$1")\""* ]] ||
     qemu-img compare -q -U -f qcow2 -F raw "$image_file" "$(get_uri "$1")"

@@ -8,6 +8,8 @@ the image of another site's snapshot with the same name. A power loss after a ba
 **Fix.** An image stores its snapshot's UUID, as the name of an empty qcow2 bitmap, so that the two cannot be separated as a second file could. An existing image must have the UUID or else the contents of the snapshot, to be
 a base or to count as the result. The comparison of contents keeps the chains of earlier images usable. No image is replaced. The cluster size follows the volume's size.
 
+A second model then found that a base without its own backing file was accepted, which is now refused.
+
 **Cost.** The first incremental backup on an image without a UUID reads its base in full.
 
 **Tests.** `tests/interop/test_backup_script.py`.

@@ -82,3 +82,12 @@ def test_volume_above_32_tib_has_full_and_incremental_backups(cluster, tmp_path)
     back_up_snapshot(cluster, "data@sunday", tmp_path)
     image_path = back_up_snapshot(cluster, "data@monday", tmp_path, "sunday")
     assert has_block(image_path, b"a", offset) and has_block(image_path, b"b", offset + MIB)
+
+
+def test_base_without_its_backing_file_is_refused(cluster, tmp_path, image_path):
+    take_snapshot(cluster, "monday", b"b")
+    take_snapshot(cluster, "tuesday", b"c")
+    back_up_snapshot(cluster, "data@monday", tmp_path, "sunday")
+    image_path.unlink()
+    with pytest.raises(subprocess.CalledProcessError):
+        back_up_snapshot(cluster, "data@tuesday", tmp_path, "monday")
