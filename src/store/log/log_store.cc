@@ -513,7 +513,8 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
                                  ? &batch.compressed_volumes
                                  : nullptr,
        .make_cipher = environment_.make_cipher,
-       .on_unreadable_cell = std::bind_front(&LogStore::handle_unreadable_cell, this)});
+       .on_unreadable_cell = std::bind_front(&LogStore::handle_unreadable_cell, this),
+       .suspect_blocks = &monitor_.get_suspect_blocks()});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, prefetcher_,
                              environment_.logger);
   Status status = co_await writer.detach_unreadable_pages();

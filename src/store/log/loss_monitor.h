@@ -47,6 +47,9 @@ class LossMonitor {
   [[nodiscard]] std::vector<TaggedBlock> list_unprotected_pages(size_t max_count) const;
   [[nodiscard]] bool has_unprotected_pages() const { return !unprotected_pages_.empty(); }
   [[nodiscard]] DamageSuspects get_suspects() const;
+  [[nodiscard]] const absl::btree_map<TreeKey, BlockMask>& get_suspect_blocks() const {
+    return suspects_.blocks;
+  }
   [[nodiscard]] std::shared_ptr<const LossReport> get_report() const { return report_; }
   // True if the tree has detached pages that no survey has found to be lost.
   [[nodiscard]] bool may_reattach_ownership_pages(const BlockMapState& map) const {

@@ -94,6 +94,21 @@ void BlockMapWriter::put_location(const TreeEntry& entry) {
   located_byte_changes_[get_key_chunk(entry.key).family_id] +=
       static_cast<int64_t>(get_stored_size(entry.get_pointer()));
   locations_.put(entry);
+  flush_suspect_location(entry.key);
+}
+
+// An unreadable fragment has no readable key, so only its dead mark lets garbage collection free
+// its segment. That is set when the update meets the old entry.
+void BlockMapWriter::flush_suspect_location(TreeKey key) {
+  const auto* suspects = options_.suspect_blocks;
+  if (suspects == nullptr || suspects->empty()) return;
+  const ChunkId chunk = get_key_chunk(key);
+  const auto suspect = suspects->find(chunk.get_key());
+  if (suspect == suspects->end() || (suspect->second & get_block_bit(key.index)) == 0) return;
+  const auto family = state_.families.find(chunk.family_id);
+  if (family != state_.families.end() && family->second->get_located_bytes()) {
+    locations_.flush_path(key);
+  }
 }
 
 void BlockMapWriter::free_location(const TreeEntry& replaced) {

@@ -53,6 +53,9 @@ class BlockMapWriter {
     CipherFactory make_cipher;
     // Receives the address of an unreadable fragment whose key is unknown.
     std::function<void(BlockAddress)> on_unreadable_cell;
+    // The blocks that may be unreadable, by chunk key. It may change between the transaction's
+    // steps.
+    const absl::btree_map<TreeKey, BlockMask>* suspect_blocks = nullptr;
   };
 
   struct Relocation {
@@ -163,6 +166,8 @@ class BlockMapWriter {
   Task<Status> finish_compression(Status status);
   // Every location entry but a tombstone is added here.
   void put_location(const TreeEntry& entry);
+  // Call for each key whose location entry is replaced or erased.
+  void flush_suspect_location(TreeKey key);
   void free_location(const TreeEntry& replaced);
   void update_family_sizes();
   // Sweeps the family, whatever the budget, until it has a free layer ID for each of its volumes.

@@ -207,6 +207,7 @@ void BlockMapWriter::free_versions(ChunkId chunk, OwnedBlocks freed,
       return;
     }
     locations_.erase(key);
+    flush_suspect_location(key);
     state_.partial_blocks.blocks.erase(key);
     update_cost_ += kLocationEraseCost;
     --reclaim_budget_;

@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Extended: it drains a shelf in real time, and a unit test covers the bug.
 """Once the lost blocks are overwritten, a drain ends and a scrub clears the alert.
 
 One row of a compressed volume, which is the default, is damaged beyond its parity. A shelf is being

@@ -331,6 +331,19 @@ TEST_F(CompressedDamageTest, ScrubReportsExactlyTheUnreadableBlocks) {
   expect_no_loss();
 }
 
+TEST_F(CompressedDamageTest, TrimOfAnUnreadableFragmentFreesItAtOnce) {
+  damage_data_rows(20);
+  store_->get_disk_manager().start_scrub();
+  run_background_work();
+  const std::vector<LostRange> ranges = store_->get_loss_report()->ranges;
+  ASSERT_FALSE(ranges.empty());
+  for (const LostRange& range : ranges) {
+    const uint64_t used_bytes = store_->get_used_bytes();
+    commit_batch({.zeroed_ranges = {{1, range.offset / kBlockSize, 1}}});
+    ASSERT_LT(store_->get_used_bytes(), used_bytes) << "offset " << range.offset;
+  }
+}
+
 TEST_F(CompressedDamageTest, GarbageCollectionKeepsAndReportsUnreadableFragments) {
   damage_data_rows(20);
   for (int count = 0; count < 3; ++count) overwrite_others(0);
