@@ -27,7 +27,7 @@ Only the first gateway can see that its connection has closed, and it looks when
 | The same, only for gateways of one boot | Not built: the same starvation on one machine. |
 | Refuse a write whose range another gateway has written since the session's last refusal | Chosen. No acknowledged write is overwritten, whatever the timing. Gateways that write different blocks resume about once per 1,024 writes of the others. |
 
-The history is only in the owner's memory. What it has forgotten, and all that precedes a takeover, conflicts with every range. The refusal is an ordinary result record,
+The history is only in the owner's memory. What it has forgotten, and all that precedes a takeover, conflicts with every range, [unless the volume has only ever had one gateway](bugs/8150-takeover-failed-writes-before-disconnect.md). The refusal is an ordinary result record,
 so replay and earlier gateways need no change.
 
 The range alone would let an old write to a block that nobody has rewritten land after the client's first new write. A gateway that is cut off or paused is silent, so after 100 ms without a write, any

@@ -30,6 +30,16 @@ bool is_deferrable_io(const HostRequest& request) {
          (request.opcode == HostOpcode::kRead || is_block_change(request.opcode));
 }
 
+// The client repeats a write that was refused as suspended, and the repetition uses its turn.
+void charge_limit(VolumeLimit& limit, const HostRequest& request, const HostSessionTable& sessions,
+                  TimePoint now) {
+  if (is_block_change(request.opcode)) {
+    const auto result = sessions.find_result(request.client_id, request.sequence_number);
+    if (result && *result == ErrorCode::kWritesSuspended) return;
+  }
+  limit.charge_request(request, now);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const Dependencies& dependencies)
@@ -251,7 +261,9 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   }
   // At the end of the queue, the repeated write could be suspended again before each of its turns.
   if (is_suspended) return {Attempt::kRepeat};
-  if (limit != nullptr) limit->charge_request(context.request, clock_.get_time());
+  if (limit != nullptr) {
+    charge_limit(*limit, context.request, dependencies_.state.get_sessions(), clock_.get_time());
+  }
   dependencies_.checkpointer.record_request(context.request);
   clock_.request_polling();
   return {Attempt::kDone};

@@ -1,6 +1,7 @@
 #include "pool/requests/writer_arbiter.h"
 
 #include "config/units.h"
+#include "protocol/writer_change_count.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -12,6 +13,16 @@ constexpr size_t kMaxRefusalEventsPerInterval = 64;
 constexpr size_t kMaxPeerAddressSize = 64;
 // Keeps the record within the journal space that is reserved beside a command.
 constexpr int kMaxSupersededSessionsPerRecord = 128;
+
+// True if no other writer has ever joined the volume. The attached writers do not show that,
+// because a gateway may have written and detached while this one was cut off.
+bool has_been_only_writer(const VolumeClaim& claim, const WriterIdentity& writer) {
+  // The first writer raises one half of the count, according to whether the volume is shared.
+  const bool has_had_one_boot =
+      claim.writer_change_count == 1 || claim.writer_change_count == kSharedWriterIncrement;
+  return has_had_one_boot && claim.socket_change_count == 1 && claim.writers.size() == 1 &&
+         claim.writers.contains(writer);
+}
 
 }  // namespace
 
@@ -213,7 +224,11 @@ GatewayWriteHistory* WriterArbiter::find_gateway_history(const HostRequest& requ
     std::erase_if(gateway_histories_, [this](const auto& other) {
       return state_.get_catalog().find_by_id(other.first) == nullptr;
     });
-    entry = gateway_histories_.try_emplace(request.volume_id, last_inherited_client_id_).first;
+    const bool is_only_writer =
+        has_been_only_writer(access_.get_claims().get_claim(request.volume_id), writer);
+    entry = gateway_histories_
+                .try_emplace(request.volume_id, is_only_writer ? 0 : last_inherited_client_id_)
+                .first;
   }
   GatewayWriteHistory& history = entry->second;
   history.remove_sessions(
