@@ -8,6 +8,7 @@ from pathlib import Path
 HEADER_FORMAT = struct.Struct("<IIQQQQQIIIHBB")
 VOLUME_OFFSET_FIELD_OFFSET = 40
 LENGTH_FIELD_OFFSET = 48
+TYPES_WITH_PAYLOAD = (1, 3, 5)  # Padding, write and command.
 CRC32C_POLYNOMIAL = 0x82F63B78
 
 
@@ -42,12 +43,18 @@ class JournalFile:
     def flip_bit(self, offset: int) -> None:
         self.write_bytes(offset, bytes([self.read_bytes(offset, 1)[0] ^ 1]))
 
-    def append_record(self, last_payload_offset: int, record_type: int, payload: bytes) -> None:
-        """Link a valid record to the last one, whose payload is a multiple of 64 bytes."""
-        last_header = self.read_bytes(last_payload_offset - HEADER_FORMAT.size, HEADER_FORMAT.size)
-        crc, _, lsn, epoch, _, _, _, length, *_ = HEADER_FORMAT.unpack(last_header)
+    def append_record(self, payload_offset: int, record_type: int, payload: bytes) -> None:
+        """Link a valid record to the end of the chain that has the record with payload_offset."""
+        offset = payload_offset - HEADER_FORMAT.size
+        fields = HEADER_FORMAT.unpack(self.read_bytes(offset, HEADER_FORMAT.size))
+        while True:
+            crc, _, lsn, epoch, _, _, _, length, _, _, _, last_type, _ = fields
+            payload_size = length if last_type in TYPES_WITH_PAYLOAD else 0
+            offset += HEADER_FORMAT.size + payload_size + -payload_size % HEADER_FORMAT.size
+            fields = HEADER_FORMAT.unpack(self.read_bytes(offset, HEADER_FORMAT.size))
+            if fields[1:3] != (crc, lsn + 1):
+                break
         header = HEADER_FORMAT.pack(
             0, crc, lsn + 1, epoch, 0, 0, 0, len(payload), 0, 0, 0, record_type, 0)
         covered = header[4:] + payload
-        self.write_bytes(
-            last_payload_offset + length, struct.pack("<I", compute_crc32c(covered)) + covered)
+        self.write_bytes(offset, struct.pack("<I", compute_crc32c(covered)) + covered)
