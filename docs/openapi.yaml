@@ -1661,7 +1661,7 @@ components:
       required: [group]
       properties:
         group: {type: string, description: Empty for none}
-        keep_mappings: {type: boolean, description: The host keeps the volumes of its former group.}
+        keep_mappings: {type: boolean, description: The host keeps its mappings and their options.}
     GroupUnmapping:
       type: object
       additionalProperties: false

@@ -195,9 +195,13 @@ Task<Result<Duration>> ReplicationSender::update_replica() {
 Status ReplicationSender::check_generation() const {
   const State& remote = remote_.get_state();
   const uint64_t remote_point_id = get_newest_point(remote).id();
-  // An operator has created it again, which is the way to overwrite any replica.
+  // An operator has created it again, which is the way to overwrite any replica. A source
+  // can also lose its points and released IDs, so it must have started after the remote's last
+  // promotion or creation.
   const bool is_new = local_.points().empty() && local_.membership().released_point_ids().empty() &&
-                      local_.membership().generation() == 0;
+                      local_.membership().generation() == 0 &&
+                      local_.membership().start_unix_milliseconds() >=
+                          remote.membership().start_unix_milliseconds();
   // A replica below feature level 6 keeps the generation of a promotion that it has undone.
   const bool has_undone_promotion =
       find_point(local_, remote_point_id) != nullptr ||

@@ -171,3 +171,41 @@ def test_repetition_continues_after_a_refused_change(cluster):
     assert "cannot create volume log" in result.stderr and "create volume data" in result.stdout
     assert "create volume data" not in apply_text(cluster, EXAMPLE).stdout
     assert list_names(cluster, "schedule") == ["hourly"]
+
+
+@pytest.mark.parametrize("options", [(), ALL_KINDS], ids=["default", "prune"])
+@pytest.mark.parametrize("mapping", ['host_group = "reports"', 'host = "db1"'])
+def test_joining_a_read_only_group_narrows_only_unlisted_mappings(cluster, options, mapping):
+    hosts = 'hosts = [{ name = "db1", group = "%s" }, { name = "db2", group = "reports" }]\n'
+    mappings = 'mappings = [{ host = "db1" }, { host_group = "reports", read_only = true }]'
+    apply_text(cluster, hosts % "" + f"""
+        volumes = [{{ name = "data", size = "1M", {mappings} }},
+                   {{ name = "log", size = "1M", {mappings} }}]""")
+    text = hosts % "reports" + f"""
+        volumes = [{{ name = "data", size = "1M", mappings = [{{ {mapping} }}] }},
+                   {{ name = "log", size = "1M" }}]"""
+    host = get_host_view(cluster, "db1")
+    cluster.run("host", "export", "db1", "--output", host.host_file)
+    with Gateway(host, ["data"]) as gateway:
+        handle = gateway.connect("data")
+        handle.pwrite(bytes(512), 0)
+        apply_text(cluster, text, *options)
+        handle.pwrite(bytes(512), 0)
+    assert get_mappings(cluster, "data")["db1"] is False
+    assert get_mappings(cluster, "log") == ({} if options else {"db1": True, "db2": True})
+    assert apply_text(cluster, text, *options).stdout == ""
+
+
+def test_sets_of_deleted_volumes_are_replaced_only_with_prune(cluster):
+    # The schedule may have left snapshots of only one volume, which binds its name to that pool.
+    text = edit_example(('size = "64M"', 'size = "64M"\ncontroller = "pair0-a"'))
+    apply_text(cluster, text)
+    for name in ("data", "log"):
+        cluster.run("volume", "delete", name)
+    for options in ((), ("--dry-run",), ("--prune", "groups")):
+        result = apply_text(cluster, text, *options, expected_status=1)
+        assert "has only deleted volumes" in result.stderr and result.stdout == ""
+    apply_text(cluster, text, "--prune", "groups", "schedules")
+    data = cluster.run_json("volume", "show", "data")
+    assert (data["group"], data["schedules"]) == ("records", ["hourly"])
+    assert apply_text(cluster, text).stdout == ""

@@ -63,6 +63,7 @@ class Planner {
     for (const Json& volume : manifest_.volumes) plan_volume(volume);
     plan_deletions("schedules", "schedule", cluster_.schedules, schedules_);
     plan_deletions("groups", "group", cluster_.groups, groups_);
+    plan_retained_sets();
     for (const Json& group : manifest_.groups) plan_group_removals(group);
     for (const Json& group : manifest_.groups) plan_group_additions(group);
     for (const Json& schedule : manifest_.schedules) plan_schedule(schedule);
@@ -165,26 +166,46 @@ class Planner {
         make_resource_path("volumes", volume_name, "/hosts/" + encode_path_segment(host_name)));
   }
 
-  // An unmapping fences the host. So if it keeps a volume of its former group in another way, this
-  // unmaps the others, and returns true: the change of the group must then unmap nothing.
+  static Json get_mapping_options(const Json& volume, const char* kind, const std::string& name) {
+    const Json mapping = index_objects(volume[kind]).at(name);
+    return {{"read_only", mapping.value("read_only", false)},
+            {"allow_duplicate_writes", mapping.value("allow_duplicate_writes", false)}};
+  }
+
+  // An unmapping or a read-only mapping fences the host. So if the change of its group would unmap
+  // a volume that the manifest gives it, or apply the new group's outdated options to one, this
+  // changes its other mappings, and returns true: the change of the group must then keep them all.
   bool plan_lost_volumes(const std::string& host_name, const std::string& former_group) {
     const std::string group = get_group_name(host_name);
     NameSet lost_names;
+    Objects group_options;  // By volume name.
     bool keeps_volume = false;
     for (const auto& [name, current] : cluster_.volumes) {
-      if (!has_mapping(current, "host_groups", former_group) ||
-          !has_mapping(current, "hosts", host_name) || has_mapping(current, "host_groups", group)) {
+      if (!has_mapping(current, "hosts", host_name)) continue;
+      const bool is_in_group = has_mapping(current, "host_groups", group);
+      const Json options =
+          is_in_group ? get_mapping_options(current, "host_groups", group) : Json();
+      if (is_in_group ? options == get_mapping_options(current, "hosts", host_name)
+                      : !has_mapping(current, "host_groups", former_group)) {
         continue;
       }
       const Json volume = find_object(volumes_, name);
       if (has_mapping(volume, "hosts", host_name) || has_mapping(volume, "host_groups", group)) {
         keeps_volume = true;
+      } else if (is_in_group) {
+        group_options[name] = options;
       } else {
         lost_names.insert(name);
       }
     }
     if (!keeps_volume) return false;
     for (const std::string& name : lost_names) plan_unmapping(name, host_name);
+    for (const auto& [name, options] : group_options) {
+      add_step(
+          fmt::format("map {} to host {} with the options of group {}", name, host_name, group),
+          "PUT", make_resource_path("volumes", name, "/hosts/" + encode_path_segment(host_name)),
+          options);
+    }
     return true;
   }
 
@@ -407,6 +428,37 @@ class Planner {
                             current.at("group").is_null() ? "volumes" : "group"}) {
       former[key] = current.at(key);
     }
+  }
+
+  // A group or schedule that has only deleted volumes is not listed, but keeps its name.
+  void plan_retained_sets() {
+    NameSet group_names;
+    NameSet schedule_names;
+    for (const Json& volume : cluster_.deleted_volumes) {
+      const std::string group = volume.value("group", "");
+      const bool is_recreated = groups_.contains(group) && !cluster_.groups.contains(group);
+      if (is_recreated) group_names.insert(group);
+      // A group can be deleted only after its schedules.
+      for (const std::string& name : volume.value("schedules", NameSet())) {
+        if (!cluster_.schedules.contains(name) && (is_recreated || schedules_.contains(name))) {
+          schedule_names.insert(name);
+        }
+      }
+    }
+    for (const std::string& name : schedule_names) plan_retained_deletion("schedule", name);
+    for (const std::string& name : group_names) plan_retained_deletion("group", name);
+  }
+
+  void plan_retained_deletion(const std::string& kind, const std::string& name) {
+    if (!pruned_kinds_.contains(kind + "s")) {
+      add_error(
+          fmt::format("{0} '{1}' exists, and has only deleted volumes; undelete them, or remove it "
+                      "with `pairstore {0} delete {1}` or --prune {0}s",
+                      kind, name));
+      return;
+    }
+    add_step(fmt::format("delete {} {}, which has only deleted volumes", kind, name), "DELETE",
+             make_resource_path(kind + "s", name));
   }
 
   void plan_deletions(const std::string& collection, const std::string& kind,

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "cli/apply/manifest.h"
 
@@ -16,6 +17,7 @@ struct ClusterObjects {
   Objects volumes;
   Objects groups;
   Objects schedules;
+  std::vector<Json> deleted_volumes;
   // What the member "controller" of a new volume can name.
   std::set<std::string> placement_names;
 };

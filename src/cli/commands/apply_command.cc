@@ -14,6 +14,15 @@ struct ApplyArguments {
 };
 
 // An object of a pool that does not answer would pass for a missing one.
+Result<Json> fetch_complete_listing(const ApiCaller& api, std::string_view collection) {
+  Result<Json> listing = api.send_request("GET", fmt::format("/v1/{}", collection));
+  if (!listing) return listing;
+  const Json errors = listing->value("errors", Json::array());
+  if (errors.empty()) return listing;
+  return make_error(ErrorCode::kUnavailable, "the list of {} is incomplete: {}", collection,
+                    errors.front().get<std::string>());
+}
+
 Result<ClusterObjects> fetch_cluster_objects(const ApiCaller& api) {
   ClusterObjects cluster;
   for (const PoolLocator& pool : list_pools(api.config)) {
@@ -23,18 +32,17 @@ Result<ClusterObjects> fetch_cluster_objects(const ApiCaller& api) {
   for (const auto& [collection, objects] :
        {std::pair("hosts", &cluster.hosts), std::pair("volumes", &cluster.volumes),
         std::pair("groups", &cluster.groups), std::pair("schedules", &cluster.schedules)}) {
-    const Result<Json> listing = api.send_request("GET", fmt::format("/v1/{}", collection));
+    const Result<Json> listing = fetch_complete_listing(api, collection);
     if (!listing) return forward_error(listing);
-    if (const Json errors = listing->value("errors", Json::array()); !errors.empty()) {
-      return make_error(ErrorCode::kUnavailable, "the list of {} is incomplete: {}", collection,
-                        errors.front().get<std::string>());
-    }
     for (const Json& object : listing->at(collection)) {
       if (objects->emplace(object["name"], object).second) continue;
       return make_error(ErrorCode::kFailedPrecondition, "two {} have the name {}; delete one",
                         collection, object["name"].dump());
     }
   }
+  const Result<Json> deleted = fetch_complete_listing(api, "deleted-volumes");
+  if (!deleted) return forward_error(deleted);
+  for (const Json& volume : deleted->at("volumes")) cluster.deleted_volumes.push_back(volume);
   return cluster;
 }
 

@@ -27,13 +27,19 @@ std::optional<GroupKey> find_group_key(const proto::VolumeInfo& info, GroupScope
   return std::pair(split_snapshot_name(info.name()).second, info.snapshot_unix_time());
 }
 
-std::vector<GroupKey> list_group_keys(const proto::VolumeInfo& info, GroupScope scope) {
+std::vector<GroupKey> list_group_keys(const proto::VolumeInfo& info, GroupScope scope,
+                                      const NameSet& served_names) {
   std::vector<GroupKey> keys;
   const bool is_deleted = info.protection().has_deletion();
-  // A volume can be undeleted under its name only in the pool of that name's snapshots.
-  if (scope == GroupScope::kRecordedOrPossible || is_deleted || is_snapshot_name(info.name())) {
-    keys.emplace_back(is_deleted ? info.protection().deletion().item().name()
-                                 : split_snapshot_name(info.name()).first);
+  if (is_deleted) {
+    // A volume can be undeleted under its name only in the pool of that name's snapshots. If
+    // another volume has that name, the deleted one stays with its group and schedules instead.
+    const std::string& former_name = info.protection().deletion().item().name();
+    const bool is_in_set =
+        !info.protection().group_name().empty() || !info.protection().schedules().empty();
+    if (!is_in_set || !served_names.contains(former_name)) keys.emplace_back(former_name);
+  } else if (scope == GroupScope::kRecordedOrPossible || is_snapshot_name(info.name())) {
+    keys.emplace_back(split_snapshot_name(info.name()).first);
   }
   if (const auto key = find_group_key(info, scope)) keys.push_back(*key);
   if (const std::string& name = info.protection().group_name(); !name.empty()) {
@@ -116,12 +122,17 @@ std::vector<NameSet> group_volumes(const proto::QueryResult& contents, GroupScop
     while (parents[index] != index) index = parents[index] = parents[parents[index]];
     return index;
   };
+  NameSet served_names;
+  for (const proto::VolumeInfo& info : contents.volumes()) {
+    if (!info.protection().has_deletion() && !is_snapshot_name(info.name()))
+      served_names.insert(info.name());
+  }
   std::map<GroupKey, size_t> first_indexes;
   for (const proto::VolumeInfo& info : contents.volumes()) {
     const auto [entry, is_new] =
         indexes.try_emplace(split_snapshot_name(info.name()).first, parents.size());
     if (is_new) parents.push_back(entry->second);
-    for (const GroupKey& key : list_group_keys(info, scope)) {
+    for (const GroupKey& key : list_group_keys(info, scope, served_names)) {
       const size_t root = find_root(first_indexes.try_emplace(key, entry->second).first->second);
       parents[find_root(entry->second)] = root;
     }

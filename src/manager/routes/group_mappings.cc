@@ -83,8 +83,10 @@ Status revoke_group_mapping(Manager& manager, const ApiRequest& request,
   const auto unmap_other = [&](const proto::VolumeInfo& volume, const proto::HostRecord& current,
                                proto::AccessCommand& command) {
     command.set_unmap_host_name(current.name());
+    const bool is_assumed = assumed_group_name && current.group_name() == host.group_name();
+    const std::string group_name = is_assumed ? *assumed_group_name : current.group_name();
     return has_host_mapping(volume, current.name()) &&
-           find_group_mapping(volume, assumed_group_name.value_or(current.group_name())) == nullptr;
+           find_group_mapping(volume, group_name) == nullptr;
   };
   return apply_mapping_rule(manager, request, volume_name, host, unmap_other);
 }

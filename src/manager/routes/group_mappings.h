@@ -15,7 +15,8 @@ bool has_host_mapping(const proto::VolumeInfo& volume, const std::string& host_n
 Status grant_group_mapping(Manager& manager, const ApiRequest& request,
                            const std::string& volume_name, const proto::HostRecord& host);
 // Unmaps the volume from host, unless it is mapped to the host's group: an unmapping fences the
-// host. assumed_group_name replaces that group, for a change that has not been stored yet.
+// host. assumed_group_name replaces that group, for a change that has not been stored yet, unless
+// another request has changed the group since host was read.
 Status revoke_group_mapping(Manager& manager, const ApiRequest& request,
                             const std::string& volume_name, const proto::HostRecord& host,
                             const std::optional<std::string>& assumed_group_name = std::nullopt);

@@ -110,7 +110,7 @@ class VolumeGroupChange {
     for (const auto& [name, host] : members_) {
       if (status) status = grant_group_mapping(manager_, request_, volume_name_, host);
     }
-    return status ? fence_pool(completion_id_) : status;
+    return status ? record_completion() : status;
   }
 
   // The members go first: one that leaves the group later no longer finds the volume in it.
@@ -123,7 +123,7 @@ class VolumeGroupChange {
     annotation.set_remove_host_group_name(group_name_);
     if (status) status = annotate_volume(annotation);
     if (status && !keeps_mappings) status = unmap_members(std::nullopt);
-    return status ? fence_pool(completion_id_) : status;
+    return status ? record_completion() : status;
   }
 
  private:
@@ -170,10 +170,18 @@ class VolumeGroupChange {
     return {};
   }
 
-  Status fence_pool(const std::string& change_id) {
-    Change fence{.name = volume_name_};
-    fence.command.mutable_advance_catalog_generation();
-    return manager_.changes.execute_change(fence, change_id, request_.timeout);
+  // Not a Change: the fences of concurrent requests would refuse each other.
+  Status fence_pool() {
+    const Result<LocatedVolume> volume = fetch_volume(manager_, volume_name_, request_.timeout);
+    if (!volume) return forward_error(volume);
+    return manager_.catalog.fence_pool(volume->pool, request_.timeout);
+  }
+
+  // Stores completion_id_ with an empty annotation, which refuses no other request's command.
+  Status record_completion() {
+    Change change{.name = volume_name_};
+    change.command.mutable_protection()->mutable_annotate_volume()->set_name(volume_name_);
+    return manager_.changes.execute_change(change, completion_id_, request_.timeout);
   }
 
   // Also adds the hosts that have joined the group meanwhile.
@@ -182,7 +190,7 @@ class VolumeGroupChange {
     Change change{.name = volume_name_};
     *change.command.mutable_protection()->mutable_annotate_volume() = std::move(annotation);
     Status status = manager_.changes.execute_change(change, request_.id, request_.timeout);
-    if (status) status = fence_pool("");
+    if (status) status = fence_pool();
     return status ? add_members() : status;
   }
 
@@ -251,13 +259,15 @@ Status begin_group_change(Manager& manager, const ApiRequest& request,
 }
 
 Status finish_group_change(Manager& manager, const ApiRequest& request,
-                           const proto::HostRecord& host, const std::string& former_group_name) {
+                           const proto::HostRecord& host, const std::string& former_group_name,
+                           bool keeps_mappings) {
   Status status = fence_member_pools(manager, request.timeout);
-  if (status && former_group_name != host.group_name()) {
+  if (status && !keeps_mappings && former_group_name != host.group_name()) {
     status = unmap_group_volumes(manager, request, host, former_group_name, std::nullopt);
   }
   if (!status) return status;
   const auto map_volume = [&](const proto::VolumeInfo& volume) {
+    if (keeps_mappings && has_host_mapping(volume, host.name())) return Status();
     const Status check =
         check_hosts_lack_uuid(manager, volume.name(), {host.name()}, request.timeout);
     return check ? grant_group_mapping(manager, request, volume.name(), host) : check;

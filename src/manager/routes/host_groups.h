@@ -18,7 +18,9 @@ Status begin_group_change(Manager& manager, const ApiRequest& request,
                           const proto::HostRecord& host, const std::string& next_group_name);
 // Call once every pool has the record host. Unmaps it from the volumes that only the group
 // former_group_name has, and maps those of its own group. Needs every pool.
+// With keeps_mappings, the host's existing mappings and their options remain.
 Status finish_group_change(Manager& manager, const ApiRequest& request,
-                           const proto::HostRecord& host, const std::string& former_group_name);
+                           const proto::HostRecord& host, const std::string& former_group_name,
+                           bool keeps_mappings);
 
 }  // namespace pairstore

@@ -209,7 +209,7 @@ Result<ApiResponse> set_host_group(Manager& manager, const ApiRequest& request) 
   host = status ? manager.hosts.update_host(name, set_group, update_id, request.timeout)
                 : forward_error(status);
   if (!host) return forward_error(host);
-  status = finish_group_change(manager, request, *host, keeps_mappings ? "" : former_name);
+  status = finish_group_change(manager, request, *host, former_name, keeps_mappings);
   return respond_with_host(status ? host : forward_error(status));
 }
 

@@ -1,4 +1,5 @@
 // The part of ReplicationTable that a remote source commands. It trusts nothing in those commands.
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -81,6 +82,43 @@ Status check_progress(const proto::ReplicationState& state,
                       offset, images[index].volume().name());
   }
   return {};
+}
+
+// Returns the member that has the name of source, unless an image of update has its UUID.
+const Volume* find_displaced_member(const VolumeCatalog& catalog,
+                                    const proto::ReplicationState::Point& update,
+                                    const proto::ReplicatedVolume& source) {
+  const Volume* member = catalog.find_by_name(source.name());
+  const auto has_uuid = [member](const auto& image) {
+    return image.volume().uuid() == member->uuid();
+  };
+  return member == nullptr || std::ranges::any_of(update.images(), has_uuid) ? nullptr : member;
+}
+
+// The kinds and names of the attributes that the destination has given to volume.
+std::set<std::string> list_local_attributes(const AccessControl& access, const Volume& volume) {
+  std::set<std::string> names;
+  const proto::VolumeProtection& protection = volume.protection();
+  if (!protection.group_name().empty()) names.insert("group/" + protection.group_name());
+  for (const auto& schedule : protection.schedules()) names.insert("schedule/" + schedule.name());
+  for (const auto& label : protection.labels()) names.insert("label/" + label.key());
+  for (const auto& group : protection.host_groups())
+    names.insert("host_group/" + group.group_name());
+  const proto::VolumeAccess description = access.describe_volume(volume.id());
+  for (const auto& mapping : description.mappings()) names.insert("host/" + mapping.host_name());
+  return names;
+}
+
+// One image can replace two members: predecessor by its UUID, and displaced by its name. Returns
+// the one whose attributes include those of the other, or null. displaced may be null.
+const Volume* select_attribute_source(const AccessControl& access, const Volume& predecessor,
+                                      const Volume* displaced) {
+  if (displaced == nullptr) return &predecessor;
+  const std::set<std::string> predecessor_names = list_local_attributes(access, predecessor);
+  const std::set<std::string> displaced_names = list_local_attributes(access, *displaced);
+  // Hosts and schedules know the volume by its name, so displaced is preferred.
+  if (std::ranges::includes(displaced_names, predecessor_names)) return displaced;
+  return std::ranges::includes(predecessor_names, displaced_names) ? &predecessor : nullptr;
 }
 
 }  // namespace
@@ -283,6 +321,15 @@ ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
           make_snapshot_name(volume.name(), make_point_snapshot_name(update.point())), 0);
     }
     if (!status) return forward_error(status);
+    const Volume* predecessor = is_strict ? find_predecessor(state, volume) : nullptr;
+    if (predecessor != nullptr &&
+        select_attribute_source(access_, *predecessor,
+                                find_displaced_member(catalog_, update, volume)) == nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume '{0}' replaces both '{0}' and '{1}' at the destination; give one "
+                        "of them the other's group, schedules, labels and mappings there",
+                        volume.name(), predecessor->name());
+    }
   }
 
   record_probe("replication.update_committed");
@@ -302,14 +349,19 @@ ReplicationTable::Operations ReplicationTable::commit_update(const State& state,
 void ReplicationTable::publish_images(const State& state, bool is_strict,
                                       OperationList& operations) {
   std::map<VolumeId, Predecessor> predecessors;  // By staging ID.
+  std::vector<VolumeId> replaced_ids;
   for (const State::Image& image : state.update().images()) {
     const Volume* volume = is_strict ? find_predecessor(state, image.volume()) : nullptr;
     if (volume == nullptr) continue;
-    predecessors[image.id()] = {*volume, access_.describe_volume(volume->id())};
+    replaced_ids.push_back(volume->id());
+    // Not null, which commit_update() has checked.
+    const Volume* source = select_attribute_source(
+        access_, *volume, find_displaced_member(catalog_, state.update(), image.volume()));
+    predecessors[image.id()] = {*source, access_.describe_volume(source->id())};
   }
   // First, so that no two volumes have one UUID, even if the source has swapped names.
-  for (const auto& [staging_id, predecessor] : predecessors) {
-    const Volume* volume = catalog_.find_by_id(predecessor.volume.id());
+  for (const VolumeId replaced_id : replaced_ids) {
+    const Volume* volume = catalog_.find_by_id(replaced_id);
     if (volume != nullptr) remove_replaced_volume(*volume, operations);
   }
   for (const State::Image& image : state.update().images()) {

@@ -83,6 +83,24 @@ TEST_P(ReturningSourceTest, DoesNotOverwriteTheReplicaOfALaterSource) {
   expect_equal_replica(west);
 }
 
+using SourceWithoutPointsTest = ReturningSourceTest;
+
+TEST_F(SourceWithoutPointsTest, DoesNotOverwriteTheReplicaOfALaterSource) {
+  start_replication();
+  cut_sites();
+  ASSERT_TRUE(release_points(east));
+  proto::ReplicationCommand command;
+  command.mutable_forget_released_points();  // As a move does.
+  ASSERT_TRUE(east.change_replication(command));
+  ASSERT_TRUE(west.promote_replica());
+  write_randomly(west, 50);
+  ASSERT_NO_FATAL_FAILURE(hand_over_to_third_site());
+  set_sites_cut(false);
+  ASSERT_TRUE(wait_for_obstacle(east, "follows another source"));
+  world.run_for(20s);
+  EXPECT_TRUE(west.read_volumes() == history.get_contents());
+}
+
 INSTANTIATE_TEST_SUITE_P(WithReleasedPoints, ReturningSourceTest, testing::Bool());
 
 TEST_F(RecoveryPointTest, ReturningSourceOfRelease020DoesNotOverwriteTheReplica) {

@@ -75,6 +75,31 @@ TEST_F(ReplicaAttributesTest, RenamedVolumesAreRenamedInTheReplica) {
   EXPECT_TRUE(world.run_task(read_sectors(west.get_client(), range)) == history.get_contents()[1]);
 }
 
+TEST_F(ReplicaAttributesTest, ImageThatReplacesTwoMembersLosesNoAttribute) {
+  ASSERT_TRUE(world.run_task(create_volume(east.get_client(), "index", kMiB)));
+  start_replication();
+  ASSERT_TRUE(add_volume(east, "index"));
+  expect_equal_replica(west);
+  ASSERT_TRUE(west.execute_command(make_group("history", {"log"})));
+  ASSERT_TRUE(west.execute_command(make_schedule("hourly", "history", 3600, 10)));
+  map_volume(west, "index", "standby");
+  cut_sites();
+  for (const char* name : {"log", "index"}) ASSERT_TRUE(remove_volume(east, name));
+  ASSERT_TRUE(east.execute_command(make_deletion("log")));
+  ASSERT_TRUE(east.execute_command(make_rename(query_volume(east, "index"), "log")));
+  ASSERT_TRUE(add_volume(east, "log"));
+  set_sites_cut(false);
+  ASSERT_TRUE(wait_for_obstacle(east, "replaces both 'log' and 'index'"));
+
+  map_volume(west, "log", "standby");
+  ASSERT_TRUE(poll_until([this] { return west.find_volume_id("index") == 0; }));
+  const proto::VolumeInfo replica = query_volume(west, "log");
+  EXPECT_EQ(replica.identity().uuid(), get_identity(east, "log").uuid());
+  EXPECT_EQ(replica.protection().group_name(), "history");
+  EXPECT_EQ(replica.protection().schedules_size(), 1);
+  EXPECT_EQ(replica.access().mappings_size(), 1);
+}
+
 TEST_F(ReplicaAttributesTest, MappingOfATokenRetainsNoPoint) {
   start_replication();
   cut_sites();
