@@ -30,3 +30,12 @@ They still throttle the shelves to 4 KiB/s, hand over, lose both journals and ch
 
 They are weaker in two ways. The recorded writes are single sectors, so only the background load has whole blocks. And they no longer run with the default timeouts and speed comparison.
 Neither was restored, because either would bring back a failure that is not the product's. As before, they do not assert that no checkpoint completed.
+
+## Up to 10b8bc87
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `test_record_of_a_newer_release_keeps_the_pool_offline`, through `append_record` | As strict | The record now follows the last one of the chain instead of overwriting a later one. The pool must still stay offline with the same reason. |
+| `store/unmappings_outgrow_metadata_space` | Justified | The new limit of fences may end its rounds, but no other refusal, and not with `--control`. It is no longer an expected failure, and any checkpoint obstacle fails it. |
+| `disks/overwritten_lost_fragments_block_drain` | Stricter | It is no longer an expected failure. Only the extended tests run it. |
+| `GatewayFailoverTest` | As strict | Its fixture has a base class, and its gateways have the same identities. |
