@@ -13,4 +13,4 @@ Host Identifier do not count, and are refused unless their subsystem has other v
 
 **Left.** An iSCSI clone still gets the volume if the writer adds no path in those 15 s. The pool cannot tell it from a writer with a second interface.
 
-**Tests.** `WriterDisplacesACloneThatReachedTheDestinationFirst`, `DestinationRefusesACloneWithItsOwnHostIdentifier` and `moves/move_hands_volume_to_clone_of_running_host.py`.
+**Tests.** `WriterDisplacesACloneThatReachedTheDestinationFirst`, `DestinationRefusesACloneWithItsOwnAddressAndHostIdentifier` and `moves/move_hands_volume_to_clone_of_running_host.py`.

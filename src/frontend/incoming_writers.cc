@@ -23,7 +23,8 @@ IncomingWriterMatch match_writer(const WriterIdentity& writer, const std::string
   }
   const bool may_be_writer = writer.host_identifier_digest == 0 ||
                              writer.host_identifier_digest == identity.host_identifier_digest ||
-                             (!writer_address.empty() && writer_address == machine.peer_address);
+                             writer_address.empty() || machine.peer_address.empty() ||
+                             writer_address == machine.peer_address;
   return may_be_writer ? kUncertain : kOtherMachine;
 }
 
@@ -46,8 +47,13 @@ IncomingWriterMatch match_incoming_writers(const PoolState& state, const StockMa
   for (const auto& [move_id, move] : state.get_imports().get_imports()) {
     for (const proto::MoveImage& image : move.images()) {
       for (const proto::VolumeAccess::Writer& writer : image.item().access().writers()) {
-        match = std::max(match, match_writer(get_stored_identity(writer, writer.name()),
-                                             writer.peer_address(), machine));
+        IncomingWriterMatch writer_match = match_writer(get_stored_identity(writer, writer.name()),
+                                                        writer.peer_address(), machine);
+        // A claim outlasts its sessions, so machine may have replaced a writer that has none.
+        if (writer_match == IncomingWriterMatch::kOtherMachine && writer.client_ids().empty()) {
+          writer_match = IncomingWriterMatch::kUncertain;
+        }
+        match = std::max(match, writer_match);
       }
     }
   }

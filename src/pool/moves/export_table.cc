@@ -13,6 +13,7 @@
 #include "pool/protection/volume_sets.h"
 #include "protocol/host_rules.h"
 #include "protocol/volume_rules.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
@@ -151,6 +152,15 @@ MoveItem ExportTable::describe_item(const Volume& volume, bool carries_protectio
   }
   item.set_catalog_entry(entry.SerializeAsString());
   *item.mutable_access() = access_.describe_exported_volume(volume.id());
+  // The destination refuses the clones only of a stock writer that has a session.
+  const auto& holders = access_.get_claims().get_claim(volume.id()).writers;
+  for (auto& writer : *item.mutable_access()->mutable_writers()) {
+    const auto holder = holders.find(get_stored_identity(writer, writer.name()));
+    if (holder == holders.end() || !holder->first.is_stock() || writer.peer_address().empty())
+      continue;
+    const auto& client_ids = holder->second.client_ids;
+    writer.mutable_client_ids()->Assign(client_ids.begin(), client_ids.end());
+  }
   return item;
 }
 

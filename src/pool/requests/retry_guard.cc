@@ -54,7 +54,11 @@ RetryGuard::Verdict RetryGuard::check_request(const RequestContext& context,
   if (original == nullptr) return Verdict::kExecute;
   const TimePoint deadline = context.arrival_time + kEvidenceTimeout;
   const TimePoint now = dependencies_.clock.get_time();
-  if (now >= deadline) return original->is_overwritten() ? Verdict::kRefuse : Verdict::kExecute;
+  if (now >= deadline) {
+    // A host that has restored the expected data itself sends equal new commands, as for a lock.
+    const bool is_refused = original->is_overwritten() && !original->is_superseded();
+    return is_refused ? Verdict::kRefuse : Verdict::kExecute;
+  }
   record_probe("write.waits_for_delivery");
   if (!timer_->is_pending() || deadline < timer_expiry_time_) {
     timer_expiry_time_ = deadline;

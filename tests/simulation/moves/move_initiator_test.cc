@@ -385,18 +385,26 @@ TEST(MovePathTest, PathWithoutTheMovedSubsystemVetoesAHandover) {
   EXPECT_EQ(get_veto(), "");
 }
 
-// All simulated machines have one address, so only its NVMe Host Identifier distinguishes a clone.
+// A clone has its own NVMe Host Identifier.
 class MoveCloneTest : public testing::Test, protected InitiatorCluster {
  protected:
   MoveCloneTest() : InitiatorCluster(HostProtocol::kNvme) {}
+
+  [[nodiscard]] MultipathHost create_clone() {
+    return {world,
+            HostProtocol::kNvme,
+            last_host_record,
+            pairs[0].get_pool(),
+            /*host_identifier=*/1,
+            has_own_address_};
+  }
 
   // The clone connects to the destination first, and the writer after delay.
   void move_with_clone(Duration delay, bool is_clone_admitted) {
     start_workers(1, 100ms);  // The source would take a silent writer for a stopped one.
     world.run_for(2s);
     auto mover = drive_move(begin_move(0, 1, {"data"}));
-    MultipathHost clone(world, HostProtocol::kNvme, last_host_record, pairs[0].get_pool(),
-                        /*host_identifier=*/1);
+    MultipathHost clone = create_clone();
     clone.connect_pool(pairs[1].get_pool());
     world.run_for(delay);
     EXPECT_EQ(clone.paths[2]->has_volume, is_clone_admitted);
@@ -406,19 +414,39 @@ class MoveCloneTest : public testing::Test, protected InitiatorCluster {
     stop_workers_and_verify(1);
     EXPECT_FALSE(clone.paths[2]->is_usable);
   }
+
+  bool has_own_address_ = false;  // Of the clone.
 };
 
 TEST_F(MoveCloneTest, WriterDisplacesACloneThatReachedTheDestinationFirst) {
   move_with_clone(12s, /*is_clone_admitted=*/true);
 }
 
-TEST_F(MoveCloneTest, DestinationRefusesACloneWithItsOwnHostIdentifier) {
+TEST_F(MoveCloneTest, DestinationRefusesACloneWithItsOwnAddressAndHostIdentifier) {
+  has_own_address_ = true;
+  move_with_clone(60s, /*is_clone_admitted=*/false);
+}
+
+TEST_F(MoveCloneTest, DestinationAdmitsTheMachineThatHasReplacedTheWriter) {
+  world.run_task(host->execute_command({.block = 0, .value = 1}));
+  host->get_process().kill();
+  has_own_address_ = true;
+  MultipathHost replacement = create_clone();
+  world.run_for(60s);
+  ASSERT_TRUE(replacement.paths[0]->is_usable);
+  const auto mover = drive_move(begin_move(0, 1, {"data"}));
+  replacement.connect_pool(pairs[1].get_pool());
+  ASSERT_TRUE(world.run_until([&] { return !mover.is_running(); }, 60s));
+  EXPECT_EQ(list_volumes(1, "data").volumes_size(), 1);
+}
+
+TEST_F(MoveCloneTest, DestinationAdmitsAnotherHostIdentifierOfAHostWithMultipleAddresses) {
   last_host_record.set_version(2);
-  last_host_record.set_allows_multiple_addresses(true);  // The equal address then proves nothing.
+  last_host_record.set_allows_multiple_addresses(true);
   change_access(
       [this](proto::AccessCommand& command) { *command.mutable_put_host() = last_host_record; });
   world.run_for(5s);
-  move_with_clone(60s, /*is_clone_admitted=*/false);
+  move_with_clone(12s, /*is_clone_admitted=*/true);
 }
 
 TEST(MoveReservationTest, NewSessionsTakeOverTheRegistrations) {

@@ -280,8 +280,10 @@ void IscsiMultipathPath::delay_write(BlockCommand command) {
 }
 
 MultipathHost::MultipathHost(World& world, HostProtocol protocol, proto::HostRecord record,
-                             const PoolLocator& first_pool, uint8_t host_identifier)
-    : process_(world.add_process(record.name() + (host_identifier == 0 ? "" : "-clone"))),
+                             const PoolLocator& first_pool, uint8_t host_identifier,
+                             bool has_own_address)
+    : process_(world.add_process(record.name() + (host_identifier == 0 ? "" : "-clone") +
+                                 (has_own_address ? "-own-address" : ""))),
       protocol_(protocol),
       record_(std::move(record)),
       subsystem_nqn_(nvme::get_subsystem_nqn(first_pool)),

@@ -74,8 +74,10 @@ class MultipathHost {
  public:
   // The NVMe subsystem is that of first_pool.
   MultipathHost(World& world, HostProtocol protocol, proto::HostRecord record,
-                const PoolLocator& first_pool, uint8_t host_identifier = 0);
+                const PoolLocator& first_pool, uint8_t host_identifier = 0,
+                bool has_own_address = false);
 
+  Process& get_process() { return process_; }
   // Adds one path for each controller.
   void connect_pool(const PoolLocator& pool);
   // Retries until a path gives an outcome other than kRetry and kPathError.

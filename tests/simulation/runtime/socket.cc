@@ -38,7 +38,11 @@ class Socket::SocketStream final : public Stream {
     return socket_->queued_bytes_.size() + socket_->used_window_size_;
   }
 
-  [[nodiscard]] std::string get_peer_host() const override { return "simulated"; }
+  // All machines have one address, except those whose name ends with "-own-address".
+  [[nodiscard]] std::string get_peer_host() const override {
+    const std::string& machine_name = socket_->counters_.client_host;
+    return machine_name.ends_with("-own-address") ? machine_name : "simulated";
+  }
 
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(socket_->is_reading_paused_, is_paused) && !is_paused) {

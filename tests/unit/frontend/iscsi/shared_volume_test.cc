@@ -235,6 +235,22 @@ TEST_F(IscsiSharedVolumeTest, RetryAfterAnotherCommandOfItsHostIsNoMiscompare) {
   EXPECT_EQ(read_block_natively(), 'c');
 }
 
+TEST_F(IscsiSharedVolumeTest, HostLocksASectorAgainAfterAnUnacknowledgedLockAndAnUnlock) {
+  const CommandRequest lock = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
+  const Path original = log_in();
+  original->answers_target = false;
+  ASSERT_EQ(execute(original, lock).status, StatusCode::kGood);
+  const Path other = log_in();
+  ASSERT_EQ(execute(other, make_compare_and_write(0, fill_bytes('a'), fill_bytes('\0'))).status,
+            StatusCode::kGood);
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).kill();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).start();
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+
+  EXPECT_EQ(execute(log_in(), lock).status, StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'a');
+}
+
 TEST_F(IscsiSharedVolumeTest, RetryAfterACredentialRotationIsNoMiscompare) {
   const CommandRequest request = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
   const Path original = log_in();
