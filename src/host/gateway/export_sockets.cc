@@ -63,7 +63,10 @@ std::vector<ExportSockets::ConnectionId> ExportSockets::take_hangups() {
   for (int count = kMaxEventCount; has_epoll_ && count == kMaxEventCount;) {
     count = epoll_wait(epoll_.get(), buffer.data(), kMaxEventCount, 0);
     PAIRSTORE_CHECK(count >= 0);  // Without a timeout, no signal interrupts it.
-    for (const epoll_event& event : std::span(buffer).first(count)) ids.push_back(event.data.u64);
+    for (const epoll_event& event : std::span(buffer).first(count)) {
+      const ConnectionId id = event.data.u64;  // No reference may bind to that packed member.
+      ids.push_back(id);
+    }
   }
   return ids;
 }
