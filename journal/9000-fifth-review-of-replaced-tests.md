@@ -39,3 +39,6 @@ Neither was restored, because either would bring back a failure that is not the 
 | `store/unmappings_outgrow_metadata_space` | Justified | The new limit of fences may end its rounds, but no other refusal, and not with `--control`. It is no longer an expected failure, and any checkpoint obstacle fails it. |
 | `disks/overwritten_lost_fragments_block_drain` | Stricter | It is no longer an expected failure. Only the extended tests run it. |
 | `GatewayFailoverTest` | As strict | Its fixture has a base class, and its gateways have the same identities. |
+
+`DestinationRefusesACloneWithItsOwnAddressAndHostIdentifier` replaced a test that asserted the refusal under `--allow-multiple-addresses`, which was [the bug](bugs/8850-a-destination-refused-the-only-machine.md). A further model read that change. The new test has the same
+60 s and assertions, and a second one covers the former set-up.

@@ -235,6 +235,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [0861](0861-device-resize-and-unit.md) Resizing a device, and stopping it after the unmount
 - [1051](1051-gateway-io-threads.md) I/O threads in the gateway
 - [4402](4402-gateway-sessions-and-threads.md) The gateway's sessions and threads
+- [8100](8100-one-order-for-nbd-connections.md) One order for the connections of an export
 
 ## NVMe/TCP and iSCSI
 
@@ -284,6 +285,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6605](6605-what-a-journal-resize-needs.md) What a resize of the journal needs
 - [7500](7500-resizing-the-journal.md) Resizing the journal
 - [6801](6801-measuring-a-controllers-capacity.md) Measuring a controller's capacity
+- [8450](8450-group-mappings-derive-from-current-groups.md) Group mappings derive from the current groups
 
 ## Snapshots, protection and moves
 
@@ -353,3 +355,5 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6900](6900-third-review-of-replaced-tests.md) Third review of replaced tests
 - [7700](7700-fourth-review-of-replaced-tests.md) Fourth review of replaced tests
 - [7800](7800-last-measurements-and-seeds.md) The last measurements and seeds of 0.2.0
+- [9000](9000-fifth-review-of-replaced-tests.md) Fifth review of replaced tests
+- [9001](9001-random-commands-for-two-sites.md) Random commands for two sites
