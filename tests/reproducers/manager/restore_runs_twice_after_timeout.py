@@ -9,18 +9,19 @@ request with the same key, and the volume is restored again, without `force`. No
 
 import json
 import os
-import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from harness.api import ApiClient, send_http_request
-from harness.cluster import SHELF_LOG_SETTINGS
+from cluster.etcd import EtcdProxy, restart_manager_with_proxy
+from harness.api import ApiClient, get_address, send_http_request
+from harness.cluster import SHELF_LOG_SETTINGS, SHELVES
 from harness.gateway import Gateway
-from harness.pairs import list_pair_nodes
 from harness.reproducer import IS_CONTROL, run_script, start_cluster
+from harness.waiting import DEFAULT_TIMEOUT_SECONDS
 
 BLOCK_SIZE = 4096
-RECONCILER_INTERVAL_SECONDS = 2
+STALLED_SHELVES = SHELVES[:2]
 
 
 def exchange_block(cluster, character):
@@ -43,23 +44,33 @@ def request_restore(api):
     return send_http_request(api.address, "POST", "/v1/snapshots/restore", body, headers)[0]
 
 
+def request_restore_during_stall(cluster, api, proxy):
+    """The stall begins after the manager's queries, whose replies the shelves confirm."""
+    with ThreadPoolExecutor() as executor:
+        proxy.hold_at("after intent")
+        request = executor.submit(request_restore, api)
+        assert proxy.is_holding.wait(DEFAULT_TIMEOUT_SECONDS), "the restore has not begun"
+        for shelf in STALLED_SHELVES:
+            os.kill(cluster.get_process_id(shelf), signal.SIGSTOP)
+        proxy.release_transaction(should_forward=True)
+        status = request.result()
+    cluster.run_dev("resume", *STALLED_SHELVES)
+    assert status == 504, f"the first request got status {status}"
+    return status
+
+
 def run_case():
-    with start_cluster(settings=SHELF_LOG_SETTINGS) as cluster:
+    with (start_cluster(settings=SHELF_LOG_SETTINGS) as cluster,
+          EtcdProxy(get_address(cluster, "etcd")) as proxy):
+        restart_manager_with_proxy(cluster, proxy)
         api = ApiClient(cluster)
         cluster.create_volume("records", "4M")
         exchange_block(cluster, b"S")
         cluster.run("snapshot", "create", "records@nightly")
         exchange_block(cluster, b"X")
         cluster.wait_for_pools(journal_used_bytes=0)
-        shelves = list_pair_nodes("pair0")[4:6]
-        # The set-up fails if periodic work of the manager or the pool starts between the stall and
-        # the request. Keep that interval short, and independent of the time since their start.
-        time.sleep(random.uniform(0, RECONCILER_INTERVAL_SECONDS))
-        for shelf in [] if IS_CONTROL else shelves:
-            os.kill(cluster.get_process_id(shelf), signal.SIGSTOP)
-        first_status = request_restore(api)
-        cluster.run_dev("resume", *shelves)
-        assert IS_CONTROL or first_status == 504, f"the first request got {first_status}"
+        first_status = (request_restore(api) if IS_CONTROL else
+                        request_restore_during_stall(cluster, api, proxy))
         time.sleep(6)
         assert exchange_block(cluster, b"N") == b"S", "the first request was not applied"
         second_status = request_restore(api)
