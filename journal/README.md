@@ -28,6 +28,7 @@ The commits that entries 4000 to 5999 name were squashed into b4a77ab1 to 2973aa
 - [6204](6204-where-the-time-goes-at-74e3d3b5.md) Where the time goes at 74e3d3b5
 - [7202](7202-where-the-time-goes-at-dfb81060.md) Where the time goes at dfb81060
 - [7290](7290-figures-of-earlier-builds.md) Figures of earlier builds of 0.2.0
+- [8500](8500-what-the-fixes-of-0.3.0-cost.md) What the first fixes of 0.3.0 cost
 - [5300](5300-two-pairs-on-separate-machines.md) Two pairs on separate machines
 - [5305](5305-what-remains-at-full-size.md) What remains at full size
 - [6300](6300-forty-pairs.md) Forty pairs with local logs: where the time goes

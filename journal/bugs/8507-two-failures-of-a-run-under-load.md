@@ -19,3 +19,11 @@ The logs do not show whether its I/O was stalled or the guest only slow. That ru
 ## `ExportSocketsTest`, under UBSan
 
 Three tests failed in every run, because a reference was bound to the packed member of an `epoll_event`. The value is now copied.
+
+## `manager/restore_runs_twice_after_timeout`
+
+Its set-up failed in the complete run of 9f780773, and in three further runs.
+
+**Cause.** It stalled two shelves before its request. With the disk log, the shelves now confirm reads, so the manager's first query waited, and the restore was never sent.
+
+**Fix.** The etcd proxy holds the manager after its queries, and the stall begins there, as in the script for `volume release`. The timeout and the assertions are unchanged. It passed 30 of 30 runs, and a model that had not written the change found it as strict. It was not run on the release that had the bug.
